@@ -20,6 +20,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [Which limits are true](true-limits.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The real storm, with a machine for each store](the-real-storm-on-many-machines.md)
+- [The real storm, on one machine](the-real-storm-on-one-machine.md)
 
 ## The verdict rule
 
@@ -120,7 +121,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [Each life says how its logs are divided](sharing-rules.md)
 - [Signing end to end](signing-end-to-end.md)
 - [The end of a rotation](the-end-of-a-rotation.md)
-- [A last look before the write, and why there is none at the link](a-last-look-before-the-write.md)
+- [A last look before the write, and recall](a-last-look-before-the-write.md)
 - [A source that was revoked under an alias](revoked-under-an-alias.md)
 
 ## Links and members
@@ -167,6 +168,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [Joint verdicts in the picture's digest](groups-in-the-digest.md)
 - [Guest layers](guest-layers.md)
 - [Hosts at the partner's id](hosts-at-the-partners-id.md)
+- [Rounds that lists share](shared-rounds.md)
 - [Testing and showing linked ids](testing-linked-ids.md)
 
 ## The picture and its memory
@@ -264,6 +266,8 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [An audit from outside](audit.md)
 - [An audit of the features of 0.3.0](audit-of-0.3.0.md)
 - [The checks of release 0.4.0](audit-of-0.4.0.md)
+- [The checks of release 0.5.0](audit-of-0.5.0.md)
+- [The reproductions and the upgrade, for release 0.5.0](audit-of-0.5.0-cases.md)
 - [An independent check of operations](audit-of-operations.md)
 - [A second look at checks that their code's authors changed](checking-the-checks.md)
 - [Ten minutes of fuzzing for each parser](fuzzing.md)

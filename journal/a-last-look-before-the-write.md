@@ -1,8 +1,8 @@
-# A last look before the write, and why there is none at the link
+# A last look before the write, and recall
 
 [Three proofs had fallen](true-limits.md), each about a report that gives a home-only one away: a try that was held up, a repeat that came first, and a withdrawal after a loss.
 In each, the network knows or suspects the secret before the report has left. A model looked for one mechanism that ends all three, and found none that keeps the promises.
-It mended what can be told before the write. What can be told only afterwards is a limit again, with the proofs below. Another model has since [refuted both](true-limits.md#the-new-proofs) by reading, for a report that has yet to cross.
+It mended what can be told before the write. What can be told only afterwards is a limit again, with the proofs below. Another model has since [refuted both](true-limits.md#the-new-proofs) by reading, for a report that has yet to cross. Such a report is now [recalled](#recall).
 
 ## One mechanism for all three
 
@@ -80,3 +80,44 @@ Repeats get no note of their own. They are 2% of an untidy storm, and those whos
 So a repeat under another id raises no alarm. Nor does a try that comes back with its replica, since it has the bytes of a report that an officer has released.
 
 **Cost.** One more write for a batch with such a citation, and one call to each store every ten seconds while a note is open. A note that cannot be saved within a second is lost.
+
+## Recall
+
+A third model built what the second had thought too large. The rules are in [the specification](../internal/model/homeonly/README.md#recall).
+
+**What the earlier options had missed.** They took it that a shareable log can have no holes. But a frontier is a set of ranges, an importer owes only what it is offered, and an origin can cut and seal any range of its own. So one position can simply not be offered, and release 0.4.0 needs to know nothing. That removes steps 1 to 3 above. Steps 4 and 5 need no erasure either, if the ledger hides the position from every reader and the picture is made again.
+
+| Option | Result |
+| --- | --- |
+| Write each doubtful repeat to a lane that never leaves, and copy it when a partner is in reach | Reasoned. It knows for certain what has not crossed. But every harmless early repeat is then copied within the merge, and holds up the import point. It needs the same hiding, and does nothing once the copy waits in a slow link's backlog. |
+| Keep it as home-only until then, and let its twin absorb it | Reasoned. It needs no hiding. But a radioed closure would be missing from webhooks, default exports and the public map for a whole cut. |
+| Leave a hole at the link, and change nothing at home | Reasoned. Home would count the repeat as abroad, and so not queue the closure that partners lack. The digests would differ for good. |
+| Drop the record from the ledger | Reasoned. Repair, the barrier and the search for losses would each need an exception, and a source could have saved data deleted. |
+| Name the position in a private note | Reasoned. Each reader would have to read the notes first, and a replica could hold the note without the twin. |
+| **Save the twin at a position that follows from the record's** | Chosen. A frontier alone then says what is hidden, so barriers, backups and the comparison of pictures need no change. The harmless story pays only for a note. |
+
+**Whether it has crossed** cannot be known at home. So the store asks the partners in reach before it recalls, and goes on asking afterwards. It believes only the record itself, since a partner that merely claimed the position would then be sent it. On a healthy link a recall therefore seldom happens at all.
+
+**An all-clear is not recalled.** One may have crossed just before the cut. While it was hidden, its withdrawal would stay at home and no notice would be owed, so for some seconds after the link returned the partner would show it beside a fresh import point. That would trade a leak for a wrong answer.
+
+**A review found two faults by reading.** The notice for a recalled warning was saved after the mark, so a failure between them left an all-clear standing abroad. It is now saved first. And the background look read the name of every home-only record at each start. It now goes from the notes, which are few and bounded.
+
+**What a source can cost.** Each recall has one partition's picture made again, so a partition has a budget: eight at once, and then one for each millisecond a record that it holds. It keeps at most 256 marks in a lane. A watch that has offered a recalled record ends, but never before it is 30 s old.
+The first build unpacked a block once for each piece between two holes. A test with 256 recalls in one partition took 76 s, and takes 3 s now that the pieces share one unpacking.
+
+**Cost.** A repeat whose original the writer does not remember now gets a private note, in the same round as itself. The worry above, that these are many, was wrong at a small scale: one network's 598 repeats in `drill --scale 0.0007 --workload field --step 1h` made none. At full scale a writer forgets, and the notes were not counted.
+Three seeds of that drill ran by turns on two cores of a machine with a load of over 100, so they can show only a large difference:
+
+| Stores' core-seconds | Before | With recall |
+| --- | --- | --- |
+| Saving | 27.7, 31.5, 28.2 | 39.3, 34.9, 28.9 |
+| Merging | 9.2, 12.5, 6.4 | 9.7, 10.8, 9.5 |
+| Saving, the final code on four cores | 31.3, 30.1, 23.8 | 32.0, 33.2, 28.5 |
+| Merging, likewise | 9.4, 7.0, 8.2 | 6.6, 9.6, 7.9 |
+
+One pair at `--scale 0.003` gave 133 and 141 for saving, and 22.2 and 21.8 for merging. So saving was dearer in all seven pairs, by a median of 10%, though a profile gives the new loop only 0.1% of the samples. That is unexplained, and needs an idle machine. A home-only write asks one more partition, at the same time as its other look.
+
+**Checks.** Without the recall, all six stories of `TestWhatCameBeforeItsSecretOriginalStaysAtHomeUnlessItHasCrossed` fail. Without the early notice, a partner shows a closed road as clear. The test of a crossing backlog also passes if the watch never ends, so no test shows that step to be needed.
+In one run by script, a relay and a third network on release 0.4.0 passed the gaps, showed a record back, and reached home's digest in 5 s. No webhook said that a recalled hazard had ended.
+
+What is left is in `test/known/leaks`. None of it is claimed as a limit.

@@ -125,3 +125,15 @@ The seed then passed 15 runs of 15, of which 8 met that case. Thirty seeds pass,
 
 - The first steps of chains still make the disk grow with the square of the restarts. A restarted store cannot simply continue its chain, since a step that it failed to save may yet land.
 - The full storm's first page of changes has not been timed since checkpoints' dating changed. In one profile at a scale of 0.02, rebuilding the two pictures was four fifths of the comparison, and unsure records were not among its main costs.
+
+## Three packages
+
+`service/past` had grown to 6,060 lines, with all its state on one type. A count of the names that each file uses of the others showed where it could be cut.
+
+| Cut | Outcome |
+| --- | --- |
+| The stored chains, and finding a checkpoint | Made, as `checkpoints` (670 lines). They use nothing of the rest. The chains' formats became private once writing a step and walking the steps had moved in too. |
+| Comparing two pictures, for merges and for the change feed | Made, as `differences` (1,290 lines). It calls 13 methods of the past. The one call back, which asks whether a merge of only crossings changed a fact, is a function that it sets. |
+| The recording of lags and merges | Not made. The readers go by a store's lags and the recorder by past pictures, so either order would export most of both. 3,940 lines stay. |
+
+No stored name or call changed. One field that had to be exported would have joined a reply between stores, and is tagged out of it.

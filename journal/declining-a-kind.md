@@ -27,7 +27,7 @@ The second clause is for a row, in which a member's other neighbour wants the ki
 ## Stories
 
 On 2,000 seeds of admissions, amendments and declines, heard in any order, every member gave the same verdicts on the same reports. That test has no stores or links.
-In the simulation, 15 of the first 16 seeds of `TestANewcomerThatDeclinesAKindUnderFaults` pass. In seed 9 the hub declines a kind while a summary of it stands, and saves two doubts, which the check counts as reports that nobody made.
-Nothing is shown as clear wrongly, but the doubts cross to members that hold the real reports. They should stay at home.
+In the simulation, seed 9 of `TestANewcomerThatDeclinesAKindUnderFaults` failed. The hub declined a kind while a summary of it stood, and saved doubts, which crossed to members that held the real reports.
+They now stay at home. Saving none would be simpler, but a closure that the summary had shown would then give way to an older report.
 
 A test of every route found that an answer from the past named the kinds that are declined today, and that CSV and PROV files named none. Their facts were rightly marked partial.

@@ -65,4 +65,46 @@ For the races, the first wish was to decide from the records alone.
 
 A warning whose look fails is still saved, but first gets a private note, and its sender is told to ask again. If it then meets a clone's report, the note keeps it from being taken for a retry, and it is said again under a new witness. Until then the all-clear may show.
 
-**What remains** is `clones-that-report-at-once`: a replica forgets if it loses power or its disk, and a new replica never knew. The clones must meet on one fact, with one report still on its way across that fault.
+That left a replica which loses power or its disk, and a new one that never knew.
+
+## A memory as safe as the logs
+
+`TestNoFaultLetsBothAReportAndItsClonesThrough` checks reports on the barest majorities, before and during up to three faults, and then checks their clones'. The faults are a power cut from which one store does not return, a new disk, an old disk, and the replacement of a live or a dead store.
+Each of the 14 seeds that ran to its end failed on the code above, with 3 to 35 of its 42 clones let through.
+
+| Option | Why not, or why |
+| --- | --- |
+| Make the check void when a life, a lease or the map changes | One replica may hold the report for hours, and then spreads it. No later refusal can take it back. |
+| Find the two afterwards, and have a store restate the closure | `follows` must be stored, and the all-clear shows until then, at partners too. |
+| Let the rule queue them | It needs each report's whole ancestry, which pruning takes away, as above. |
+| Save each look as a private record | It is the least code. But an agent's every report would be stored twice, for ever, and each look would read the logs. |
+| **Sync the look, count it as a receipt, and copy it with the logs** | Chosen. A batch of an agent waits for one more sync, which concurrent looks share. |
+
+| Part | Seeds of 15 that fail without it |
+| --- | --- |
+| The sync | 5 |
+| A replica that is unready or unconfirmed takes its peers' pending runs in each round of repair | 12 |
+| A look's answer is a receipt, which counts only under the caller's map and while its disk lives | Not measured. It was found by reading: two answers were taken for a majority even when the map had changed. |
+
+Four more holes were found by reading, and the first three have tests.
+
+- A replica kept only a stream's highest number. Once memories are merged, a report that the majority refused would hide the one that it passed.
+- A run could be saved and forgotten between a look at the picture and the look at the memory.
+- Beyond 65,536 streams, unsaved runs were forgotten, which a storm's uploads can reach. A source with many on their way now waits. A run is given up only when that many are unsaved and it is a week old.
+- A replica forgot a partition's runs when the new map came, before the next had copied them.
+
+**A hole that needed no fault.** "Numbers suffice across boots" was wrong. Two all-clears of different boots pass each other. The original says open as 7, and its rebooted clone later says open as 5. The original's closure, which had waited, follows 7 and so seems to know of 5, which is provably later and ends it.
+`TestAClosureThatWaitedMeetsItsClonesLaterAllClear` showed the bridge settled open. A warning is now refused beside any report of another boot that is provably later, whatever its number.
+One device pays if its own warning of an earlier boot is sent after a later report, as one over 2 KiB may be: it takes a new witness, and the fact is queued.
+
+**What remains** is `clone-beside-an-old-disk`. The closure is saved, or pending, but one holder is away and the other is rolled back. The stores in reach hold the bytes of a restart beside a dead store, in which P5 has an agent's report saved.
+It is no true limit, as a second model showed: the stores know that they are unconfirmed, and the request says that it follows 0, where an honest reopening follows 1. These mends were reasoned, and none was built.
+
+| Option | What stands in it |
+| --- | --- |
+| Hold back all but warnings while a partition is unconfirmed | Ten lines. But it stops every agent's readings after any power cut from which one store does not return, against P5. |
+| Answer such a report as a clone's, so that the agent takes a new witness | Every sensor would then contest its own last reading. |
+| Store `follows` in such a report, and let the rule end only that | The next report supersedes both it and the closure, and a store may prune in any order. Release 0.4.0 would find it unreadable. |
+| Keep `follows` in the pending runs, and queue the fact when the closure returns | Every stream must be remembered for as long as the store is away, which is millions in memory. |
+| The same, in private notes | Each report is stored twice meanwhile. The returning store and the unaware one are a confirmed majority at once, so reads and exports must both wait for the notes to be gone through. A closure that is handed over after a loss was accepted is still missed. |
+| The agent takes a new witness once in each such spell, and withdraws each of its old words under the very next number | The likeliest to work, since the present rule then ends exactly what the agent knew, at partners too and whenever the closure returns. A request must show that its witness is newer than the restart, and the agent must keep its words across witnesses. |

@@ -27,7 +27,7 @@ Weeks replaced days, so that cold maps, which are void once more claims could la
 | --- | --- |
 | A name that is retold after a month looks new | A telling lapses only behind a later name of its series, and the latest lapsed name is kept. An old name then has no earliest, and one that nothing ends puts its series in doubt. Names in no series cannot be known again, so they never lapse. |
 | A revoked teller makes a hazard lapse | The marker stays in doubt until a bulletin that step 4.3 would accept has ended it. |
-| A source changes level, and its withdrawal lapses | A witness's newest withdrawal never lapses. Enrolment refuses a second level for a name, so this needs a loss or a race. A *report* at the new level [still lapses](#a-source-with-two-levels). |
+| A source changes level, and its withdrawal lapses | A witness's newest withdrawal never lapses. Enrolment refuses a second level for a name, so this needs a loss or a race. A *report* at the new level still lapses, and leaves the older one [suspect](#a-source-with-two-levels). |
 
 `TestNoFactIsLessCautiousForLapsingAndInNoQueue` tells facts over months, with restarts, labels up to 50 days wrong, revocations, treaties, withdrawals, rulings and retries. A third of its tellings are of old names.
 The first version failed 8 of 100,000 seeds. One was the test's fault, whose rulings named only what lapsing showed. The rest were old names told again, which reordered an issuer's last words in ways that no marker could follow.
@@ -42,21 +42,43 @@ Linked ids also read an id's tellings, to tell whether to take them apart. That 
 
 ## A source with two levels
 
-A source says x at one level, and then y at another. Three sources of y's level follow it, and none of x's follows x. When y lapses, x stands again. This is `report-returns-after-a-change-of-level`, and it was not mended.
-It was first filed as merely cautious. A non-author then showed a false all-clear, which a test now confirms: if x is a senior's "open" and y takes it back, x returns and ends a third person's closure, in no queue. So it is a wrong answer, and still open.
+A source says x at one level, and then y at another. Three sources of y's level follow it, and none of x's follows x. When y lapses, x stands again.
+It was first filed as merely cautious. A non-author then showed a false all-clear: if x is a senior's "open" and y takes it back, x returns and ends a third person's closure, in no queue.
 
 A store that holds y and its followers, but not x, has the bytes of the commonest harmless story. That is no rare order: after a loss x is only at a partner, and each layer of a picture is pruned by itself.
-Once y is gone, x has the bytes of a report that nobody has answered, which must stand. So an exact remedy keeps y for every witness, or reads the logs again.
+Once y is gone, x has the bytes of a report that nobody has answered. So a remedy keeps y for every witness, reads the logs again, or queues the harmless story too.
 
-| Option | Why not |
-| --- | --- |
-| Keep each witness's newest report | The reference workload has one boot a source, so that is about the row "before" below: 3.8 times the claims after a year, and still growing. |
-| Let no report replace one of another level | On paper. Nothing would flip, but from the first day a demoted crew could not take back its own "open". |
-| Queue x while a marker of another level is later | On paper. That is every inspection which months of public calls have followed. |
-| Sign a document for each such name, and have every network rebuild its picture to keep that name's reports | On paper. It is exact, so this is no true limit. But lapsing would read a policy, for a fault that needs a loss or a race. |
+The figures are for 100 things after 243 storms, on one seed. Before, the reference had 26 of 200 facts in the queue and kept 36,871 claims, and `field` had 176 of 300 and kept 103,979.
 
-What x can do is bounded. It is a true report of a trusted source, with the weight of its age, and y's marker still queues the fact while a y of that value could count. A closure that returns is queued.
-An all-clear that returns can end an older closure, but only one that it had answered when it was made. The property test now changes a source's level at any report in a third of its stories, where it did so only at withdrawals, and passed 50,000 seeds.
+| Option | More facts queued; claims kept | Result |
+| --- | --- | --- |
+| Keep each witness's newest report | 0; 142,246, and 0; 205,503 (counted, not built) | It is exact, but the reference then keeps as much as with no lapsing, and goes on growing. |
+| **Call x suspect, and queue the fact if it could be more cautious without x** | 15; 36,871, and 17; 103,979 | Chosen. A store drops just what it did, so order still cannot matter, and no format changes. |
+| The same, and lapse nothing until 16 sources of its level have reported since | 8; 49,375, and 4; 125,684 | A third more claims for half the needless queue. [The patch](experiments/lapse-behind-a-crowd.patch). |
+| The same, with 32 | 2; 68,719, and 0; 151,262 | It gives up much of what lapsing gained. |
+| Let no report replace one of another level | On paper | Nothing would flip, but from the first day a demoted crew could not take back its own "open". |
+| Sign a document for each name that has two levels | On paper | It would queue nothing needlessly. But after a loss no store may ever see both enrolments, so every store would have to watch all its tellers. |
+
+Of the reference's 15, 11 are numbers: an old, tighter limit of a higher level, nearly all on `load_amps`. Such a limit holds if its witness's next report may have been the earlier, and that one may have lapsed. They are not ranked as hazards.
+A closure that returns still contests its fact. Both are `old-report-may-have-been-replaced`.
+
+**The property had missed it.** It changed a source's level in a third of its stories and passed 50,000 seeds, since it seldom let one level fall silent while another went on for months.
+`handOver` tells just that, with old imports and late ends, by which a report can outlast its replacement at one level too. It failed 7 of its first 10,000 seeds. Larger runs then showed two more causes, which are mended.
+
+- A lapsed report with no weight had reopened a ruling, and its marker did not count (about 1 seed in 15,000).
+- A lapsed telling, as a last word, had kept a graver bulletin in sight, or had taken an old name's fresh weight away (2 of 120,000 of the older stories).
+
+In `handOver`'s stories, "its own witness's later word" covers two more things than in the others. One is a closure that its own witness has replaced, and that a less sure report, now lapsed, had made stand again (step 3.5).
+The other is a later word with no earliest, whose vote a lapsed report had split. Together they were about 1 seed in 9,000. The stories have no stamp without a latest, which no store makes; with those, 1 of 20,000 failed by a split vote.
+
+**At full size.** Seeds from 1,000,000 found a fault in the second of those mends: no ruling could answer the counted claims that it queued. With that mended, seeds from 2,000,000 passed: 25,000 of each kind of story against the verdict with no lapsing,
+and 10,000 of each for any order of arrival, linked ids and the drill's model.
+
+`TestStoresThatDropLapsedClaimsHaveThePictureOfOneThatIsRebuilt` had run 30 seeds, and failed the 4,077th of a larger run. A marker made a repeat an echo, which a cold map then left out. An older report took the marker's place,
+so the repeat was no echo, but was not judged again. A claim that is tied to a marker is no longer skippable.
+
+**The simulation** had been eased. Its random reports could rightly close a bridge that the story expected to be open, so they were moved to roads that lasted one round, where none could lapse.
+They are now on two more bridges with the same story, and on two things that last. Every store's verdicts are compared with those that its whole history gives, and a read may lack a report only if enough others truly came four weeks later.
 
 ## Figures
 
@@ -69,7 +91,7 @@ Claims that a store keeps, for 100 things with 3,000 observations a storm in eac
 | `field`, before | 4,165 | 62,178 | 184,687 | 365,842 | 723,234 |
 | `field` | 4,338 | 64,816 | 81,626 | 90,676 | 103,981 |
 
-The same facts showed hazards at every point. After 243 storms the queue had 26 facts of 200 either way, and 176 of 300 on `field` against 174.
+The same facts showed hazards at every point. After 243 storms, and before any report was suspect, the queue had 26 facts of 200 either way, and 176 of 300 on `field` against 174.
 
 **Cost.** A young picture has 4% to 16% more claims. Finding which superseded ones to keep took about 14% of building a run, by one profile on a busy machine, and takes 8% now that one look at the fact mostly tells.
  What still grows is bulletins named like `urn:bulletin:8127-41`, whose last number is no serial: they are 39% of the reference's claims after a year. So do rulings and withdrawals.
@@ -93,7 +115,7 @@ The same facts showed hazards at every point. After 243 storms the queue had 26 
 
 ## Left open
 
-- A row shows its markers of tellings only by their followers, since release 0.4.0 calls any new mark on a telling malformed. If the only follower is a retry that was stamped in the next week, the row carries that copy, and the fact can be queued needlessly until the records come. That was 2 of 40,000 seeds.
+- A row shows its markers of tellings only by their followers, since release 0.4.0 calls any new mark on a telling malformed. If the only follower is a retry that was stamped in the next week, the row carries that copy, and the fact can be queued needlessly until the records come. That was 2 of 40,000 seeds, and 1 in each of two later runs of 10,000 (`TestASummaryOfAnOldFactGivesItsVerdict`, seeds 1005072 and 2003942). It is `retried-bulletin-queues-an-old-fact-on-a-summary`.
 - Places do not lapse.
 - The comparison with no lapsing pools linked ids as lapsing does. So it cannot show an id's bulletins joining the other's because the name that told them apart has lapsed.
 - The drill passed 40 storms of `field`, at `--scale 0.00002`. A whole year was not run through real stores.

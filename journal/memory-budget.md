@@ -38,3 +38,25 @@ With 256 MiB, 4,500 values of 60 KB on things of one partition peaked at 406 MiB
 
 The full `field` storm with 1 GiB (`8615a0d`) peaked at 1,171 MiB, at some time between the first upload and the end of the merge. No heap profile was taken. Its sources' boots, and the directory
 of oddly spelt names, both grow with the data and are outside the budget. That budget also halves the table of recent writes: 22% of what crossed was then copies, against 9%.
+
+## What grew with the real storm
+
+[The full real storm](the-real-storm-on-many-machines.md) had a live heap of 1.3 to 1.6 GB under a budget of 2 GiB, which refuses work from 1.4. These figures are for one store, from eight full partitions times 32, or from maps of that size. None has been confirmed at full size.
+
+| | Before | After | How |
+| --- | --- | --- | --- |
+| Runs' heads, if all were kept | 161 MB | 36 MB | A head keeps the first key of each 64 pages, and the place and checksum of that section of its index. Sections are cached as pages are. The files are the same. |
+| The table of two million odd spellings, without their text | 72 MiB | 37 MiB | It is keyed by half of the hash. Names with one hash were already kept apart. |
+| The hashes of names that need no pointer | 72 MiB | At most 18 MiB | It follows the budget. |
+| Reads of busy groups | No bound | One for each question | They are [shared](busy-linked-facts.md#sharing-and-turns). |
+
+The heads had shared 96 MiB with the pages, so they could not all stay, and each miss read a whole index again. They now have a cache of their own, and the pages have 48 MiB.
+Each cache has sixteen locks, and grows fourfold as the budget goes from 2 to 8 GiB. Their gain in time was not measured, since no drill that fits one machine's share fills them.
+
+Having the caches shrink as the heap nears the mark was not built. It would free about 100 to 200 MB, at the moment when they are needed most, and nothing small could show whether that helps.
+
+### Why a store had 5,500 runs open
+
+That is 21 a partition, and a drill of eight full partitions had 18 to 25. A partition has two origins' layers, verdict runs, two kinds of guests and cold maps, and in a rush it merges each of the first five only once it has six. So merging keeps up, and the number does not grow with the storm.
+
+Merging took 9% of that drill's merge, mostly to rewrite large runs that the next round outdates. [Leaving those alone in a rush](experiments/small-joins-in-a-rush.patch) lost. In one run each, tending fell from 14.2 to 9.7 core-seconds, seeking rose from 10.6 to 16.1, and the stores' total from 168 to 181.

@@ -42,3 +42,12 @@ The sign-on table is a signed document, and gateways hold those. So a gateway's 
 | **A private record, under a random name that the table signs** | Chosen. It is replicated and backed up, and an operator's token can add one but replace none. |
 
 The cost is that `sign-on set` with a secret needs running stores, and each sign-in makes one more read.
+
+## Its rate
+
+One part of the 32, as large as in the full untidy storm, has 3.75 million reports. On three busy cores that held two networks, it was written in 18.5 to 18.9 s (three runs), with 22 to 23 core-seconds of the stores'. It took 199 MB, or 53 bytes a report, and 8 to 9 s to verify.
+With `--memory 2GiB`, a store peaked at 1,080 MiB, and at 1,330 while it wrote two parts at once. With 512 MiB it peaked at 505. With 256 MiB it took 45 s and peaked at 294, which is over its budget.
+
+    entente drill --scale 0.03125 --partitions 8 --workload field --step 2h --gateways 1 --writes 5 --dir D
+
+That predicted two minutes and 6.4 GB for a whole storm. The whole tidy storm then took 115 s and 6.1 GB, at `5d854c63` on 32 cores. That file was not verified separately, and the whole untidy storm has not been recorded.

@@ -134,3 +134,39 @@ So the question is still open, and three things stand before it.
 - **Stores ran out of open files,** at a limit of 20,000: the utility's after three minutes, and a county's, which has few devices, after eight. I did not see what they held. In [the real storm](the-real-storm-on-many-machines.md) a store had 5,500 files of its picture open, since each run of each partition is one, and a store here has layers and summaries for 29 origins.
 
 More was delivered than was owed, so at least 13% crossed twice. No check ran.
+
+### Why a county stopped importing
+
+It shows at a small scale in a build whose `summarysync.Limits` always ask for a summary. These are single runs, on three crowded cores.
+
+    entente drill --networks 6 --hubs 2 --scale 0.003 --link fibre --late 1 --step 12h --sample 50
+
+| Build | The hubs have the county's history | The county has its picture, and the history |
+| --- | --- | --- |
+| Before | After about 125 s, beside a test that took one of the cores | No history after 140 s |
+| A backlog gets a stream beside news | After about 20 s | No history after 155 s |
+| And no fetch yields to a relayed summary | 14 s | 62 s and 71 s, with every check passing |
+
+My guess was the processors, as the profile had suggested. A log of the scheduler showed two loops, in which the link was idle.
+
+- **The gateway.** A relay gets pieces from their origin one by one, so a call for 256 lasts for tens of seconds and carries little. With three of them under way, the gateway held every less pressing fetch for 8 s. The measured rate fell to 1 kB/s, and jobs shrank to match. Among 29 origins there are always three. Those calls now neither wait nor hold others back. The sending gateway still ranks their bytes. No test but this drill shows it.
+- **The scheduler.** A link that is taken for choked has one stream. Steady news never left it, so only the news was measured, and the link stayed choked. In `TestSteadyNewsDoesNotKeepAGoodLinkChoked` no byte of a backlog crossed in two minutes, on any of 20 seeds. A backlog now gets one stream while the news keeps up. A partner's own news, if it has to be fetched, can still take all the others.
+
+| A queue of 30,000 wants of 29 origins; ms, in three alternating runs | One changed place, and the next job | `Offered` for each origin |
+| --- | --- | --- |
+| Before | 165; 54; 63 | 46; 43; 14 |
+| `Place` moves only what has changed, and offers are counted as they come | 22; 25; 10 | 0.01 |
+| And a line is sorted by small keys | 29; 16; 6 | 0.01 |
+
+The last step's gain is within the noise of that machine. Tidying also opened every retired file of a summary, once a second, and a county among six networks had 5,700 such files, live or retired. Each is now opened once.
+
+**Open files.** In those runs a store had up to 216 runs of its picture open, about 180 sockets, and one more for each device. Logs and summaries held next to none. Only runs grow with what is held: each stayed open once it had been read, and there can be one for each partition, origin and tier, which is 22,000 among thirty. I did not reproduce that number.
+`host.Pooled` now keeps the files that are open for reading within a quarter of the process's limit, and clients get half. The bound is below `run` and `segfile`, so that it serves both.
+
+**What is left,** and was read in the code but not measured:
+
+- A relay makes one call for each piece, and few at once. In the last run the county's link was idle for 40 of its 71 s, while it waited for relayed pieces. One call for a job's pieces would mend that. The county also syncs a file for each.
+- Each origin's summary is patched every 10 s as if it had the link and the processors to itself, and finding its asks judges the partition. A longer wait would delay new hazards, so it needs a measurement at full size.
+- An origin makes a piece again for each spoke whose hub cannot lend it.
+
+**A hub killed.** Ten networks with 480,000 reports merged in 53 s on those three cores, with every check passing, in a build whose pool had only 8 files. But the drill killed the hub when over nine tenths had crossed. Thirty networks on the same cores had delivered 2.5% after five minutes, and I stopped them. They were short of processors from the start, and I did not run the earlier code beside them.

@@ -93,7 +93,7 @@ The mends left new proofs about clones, early repeats, written tries and tokens.
 | Limit | What stands | What falls |
 | --- | --- | --- |
 | A clone that reboots | The original has made no report since the clone's boot began. That is a restored disk, byte for byte. | The original goes on reporting other facts. Two boots of one device then overlap, which no restored disk can show. The check already knows that sign, but seeks it only on one fact. A register of boots was rejected for its cost, which is no proof. This is `rebooted-clone-is-seen-only-on-one-fact`. |
-| Other clones | Nothing was proved. | The guarantee said that their first common fact parts them. [Three races](guesses-and-clones.md#a-running-clone) say otherwise, and had no file. The stores are sent all that they need in each. This is `clones-that-report-at-once`. |
+| Other clones | Nothing was proved. | The guarantee said that their first common fact parts them. [Three races](guesses-and-clones.md#a-running-clone) say otherwise, and had no file. The stores are sent all that they need in each. They have [since been mended](guesses-and-clones.md#a-memory-as-safe-as-the-logs). |
 | An early repeat | It must be saved as shareable, and what has crossed cannot be recalled. | The proof weighs only what the receipt could say. The stores could give the same receipt, and withhold the repeat at the link once its original proves home-only. Neither harmless story would pay, and nothing would be overwritten. P2 would need an exception, for the very report that should not cross. It has one of that shape already, since a sharing rule withholds reports that were saved before it. This is `early-repeat-crosses-after-its-original`. |
 | A written try | Only what stands for an early repeat. | Its twin is not harmless. That try gives the same secret away, and is an early repeat whose original came before it crossed. A try that one replica holds must first reach a majority, in which some store has the secret. The only receipt that its sender has says that it stays at home. This is the same issue. |
 | A token after a loss | It is from between the backup and the loss, under addresses that the network may then have had. | Its serial names addresses that the network had left before the backup. The network's own token of those would be in the backup. `Roster.Vouch` asks about the loss before it looks at the addresses. The limit's test tells just this story, and should use a copy at the same addresses. This is `other-sites-token-could-be-told-apart`. |

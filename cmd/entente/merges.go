@@ -35,6 +35,22 @@ func (f knownAtFlag) knownAt(ctx context.Context, reader *client.Client, options
 	return append(slices.Clip(options), client.KnownAt(at)), nil
 }
 
+// networkTime returns a time that is no earlier than the call. With no majority, and stale, it returns
+// the last that some store knows to have passed, which may be long ago, or zero.
+func networkTime(ctx context.Context, api *client.Client, stale bool) (time.Time, error) {
+	agreed, err := api.Time(ctx)
+	if err == nil {
+		return agreed.Latest, nil
+	} else if !stale {
+		return time.Time{}, err
+	}
+	links, err := api.Links(ctx)
+	if err != nil || links.Now == nil {
+		return time.Time{}, err
+	}
+	return *links.Now, nil
+}
+
 // pastTime reads a flag, which gives the zero time if it is empty. A time of day is the last that the network's clock has passed.
 func pastTime(ctx context.Context, reader *client.Client, flag, text string) (time.Time, error) {
 	if text == "" {
@@ -42,12 +58,11 @@ func pastTime(ctx context.Context, reader *client.Client, flag, text string) (ti
 	}
 	at, err := time.Parse(time.RFC3339, strings.TrimSpace(text))
 	if clock, notClock := time.Parse("15:04", strings.TrimSpace(text)); notClock == nil {
-		now := time.Now()
-		if links, err := reader.Links(ctx); err != nil {
+		now, err := networkTime(ctx, reader, true) // a read that may not be stale is refused later
+		if err != nil {
 			return at, err
-		} else if links.Now != nil {
-			now = links.Now.Local()
 		}
+		now = cmp.Or(now, time.Now()).Local()
 		if at = time.Date(now.Year(), now.Month(), now.Day(), clock.Hour(), clock.Minute(), 0, 0, time.Local); at.After(now) {
 			at = at.AddDate(0, 0, -1)
 		}

@@ -99,14 +99,14 @@ func (c *recordCmd) period(ctx context.Context, api *client.Client) (from, to ti
 		to, err = pastTime(ctx, api, "--to", c.To)
 		return from, to, err
 	}
-	links, err := api.Links(ctx)
+	now, err := networkTime(ctx, api, c.Stale)
 	if err != nil {
 		return from, to, err
-	} else if links.Now == nil {
+	} else if now.IsZero() {
 		return from, to, errors.New("the network does not know its time just now; give --to")
 	}
 	// A stamp ends on a whole tick, a little after its report came.
-	return from, links.Now.Add(2 * time.Second).Truncate(time.Second), nil
+	return from, now.Add(2 * time.Second).Truncate(time.Second), nil
 }
 
 // recordProgress prints a line at most once a second, and one at the end.

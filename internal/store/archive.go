@@ -47,7 +47,7 @@ func (a Archives) register(home *http.ServeMux) {
 
 // Blocks returns sealed blocks for the first of some spans of one partition, if it can from the store that is named.
 func (a Archives) Blocks(ctx context.Context, prefer string, spans []frontier.Span) ([]block.Block, error) {
-	pages, _, err := a.pageQuery().AskAt(ctx, a.store, func(record.Partition) string { return prefer }, partitionsOf(spans[:1]), false, spans)
+	pages, _, err := a.pageQuery().AskWith(ctx, a.store, partitionsOf(spans[:1]), ReadOptions{Prefer: func(record.Partition) string { return prefer }}, spans)
 	return slices.Concat(pages...), err
 }
 
@@ -55,14 +55,14 @@ func (a Archives) Blocks(ctx context.Context, prefer string, spans []frontier.Sp
 // They go first to its first replica, which so is the one that finds the inventory after them all held.
 func (a Archives) Admit(ctx context.Context, maker string, backup bool, blocks []block.Block) ([]answer.Loaded, error) {
 	parts := []record.Partition{blocks[0].Span.Log.Partition}
-	results, _, err := a.loadQuery().AskAt(mending(ctx), a.store, a.replica(0), parts, false, loadRequest{maker, blocks, backup})
+	results, _, err := a.loadQuery().AskWith(ctx, a.store, parts, ReadOptions{Prefer: a.replica(0), mending: true}, loadRequest{maker, blocks, backup})
 	return results, err
 }
 
 // Tally returns how many records of a verified inventory are lacking, asking first the replica of each partition
 // that has a given place among them. Unless its archive was damaged, the inventory may give import points.
 func (a Archives) Tally(ctx context.Context, replica int, v *inventory.Inventory, carried, damaged bool) (lacking int64, _ error) {
-	shortfalls, _, err := a.tallyQuery().AskAt(mending(ctx), a.store, a.replica(replica), nil, false, tallyRequest{*v, carried, damaged})
+	shortfalls, _, err := a.tallyQuery().AskWith(ctx, a.store, nil, ReadOptions{Prefer: a.replica(replica), mending: true}, tallyRequest{*v, carried, damaged})
 	for _, n := range shortfalls {
 		lacking += int64(n)
 	}

@@ -32,7 +32,7 @@ func (a Archives) AdmitSummary(ctx context.Context, encoded []byte) error {
 	if wire.Unmarshal(encoded, &pieces) != nil || len(pieces) == 0 || slices.Contains(pieces, nil) {
 		return fmt.Errorf("%w: a summary cannot be read", rpc.ErrRefused)
 	}
-	_, _, err := a.loadSummaryQuery().AskAt(mending(ctx), a.store, a.replica(0), []record.Partition{pieces[0].Scope.Key.Partition}, false, pieces)
+	_, _, err := a.loadSummaryQuery().AskWith(ctx, a.store, []record.Partition{pieces[0].Scope.Key.Partition}, ReadOptions{Prefer: a.replica(0), mending: true}, pieces)
 	return err
 }
 

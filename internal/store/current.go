@@ -78,6 +78,19 @@ func ForReader(ctx context.Context, check func() error) context.Context {
 	return context.WithValue(ctx, readerKey{}, check)
 }
 
+// ForReaders returns a context for a read that is shared. Its queries fetch the documents as for one reader, and each then calls CheckReader.
+func ForReaders(ctx context.Context) context.Context {
+	return ForReader(ctx, func() error { return nil })
+}
+
+// CheckReader makes the check that ForReader was given, if any.
+func CheckReader(ctx context.Context) error {
+	if check, ok := ctx.Value(readerKey{}).(func() error); ok {
+		return check()
+	}
+	return nil
+}
+
 // LedShards returns, with no barrier, the partitions of which this store is the first working replica.
 func (s *Store) LedShards() (shards []Shard) {
 	l := s.layout()

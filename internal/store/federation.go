@@ -12,6 +12,7 @@ import (
 	"example.org/entente/internal/federation/fetch"
 	"example.org/entente/internal/federation/freshness"
 	"example.org/entente/internal/federation/pull"
+	"example.org/entente/internal/federation/recall"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/federation/tables"
 	"example.org/entente/internal/federation/verify"
@@ -29,6 +30,7 @@ type federation struct {
 	tables   *tables.Holder
 	copier   *divide.Copier
 	divider  *divide.Worker
+	recaller *recall.Recaller
 }
 
 // federate makes those parts, once the store's files are open.
@@ -39,6 +41,7 @@ func federate(s *Store) {
 	s.Freshness = newMeter(s)
 	s.survey = freshness.Survey{Meter: s.Freshness, Later: s.standing.Later, Held: func() []record.Partition { return s.standing.AllReady(s.layout()) }}
 	s.fetcher, s.tables = fetch.NewClient(s.Board, s.Routes, s.Budget), tables.NewHolder(s.peers, s.Budget, s.Log)
+	s.recaller = &recall.Recaller{Context: s.ctx, Board: s.Board, Ledger: s.ledger, Writer: s.writer, Fetcher: s.fetcher, Led: s.divider.Led, Beside: Beside}
 	s.verifier = verify.New(s.ctx, verify.Config{
 		Identity: s.Identity, Board: s.Board, Keeper: s.Keeper, Ledger: s.ledger, Fetcher: s.fetcher, Alarms: s.Alarms, Log: s.Log,
 		Core: s.cores.take, CoreFor: s.busyWith, LinkOpen: s.linkOpen, AccountOpen: s.accountOpen, CheckReturned: s.Losses.CheckReturned,
@@ -86,7 +89,7 @@ func (f *federation) registerFederation(home, partner *http.ServeMux) {
 
 func (f *federation) runFederation() {
 	var wg sync.WaitGroup
-	for _, loop := range []func(){f.Puller.Run, f.auditor.Run, f.auditor.RunBequests, f.tables.Run, f.divider.Run, f.Puller.Catalog.RunCatchUp} {
+	for _, loop := range []func(){f.Puller.Run, f.auditor.Run, f.auditor.RunBequests, f.tables.Run, f.divider.Run, f.recaller.Run, f.Puller.Catalog.RunCatchUp} {
 		wg.Go(loop)
 	}
 	wg.Wait()

@@ -74,6 +74,9 @@ func (q Query[Req, Resp]) runGrouped(ctx context.Context, s *Store, l layout, re
 		return context.WithValue(ctx, nearKey{}, &near), err
 	})
 	if err = s.Groups.Hold(ctx, shards, req.Cut, open); err == nil {
+		for i := range shards { // a count that began meanwhile may have had older groups
+			shards[i].counted = shards[i].census.begun.Load()
+		}
 		resp, err = q.Run(ctx, shards, req.Request)
 	}
 	if err != nil || !opened {

@@ -28,7 +28,7 @@ func openCatalog(s *Store) *catalog.Catalog {
 	}
 	return catalog.Open(s.ctx, catalog.Config{
 		Identity: s.Identity, Board: s.Board, Routes: s.Routes, Peers: s.peers, Disk: s.Disk, Log: s.Log, Taker: taker,
-		Later: s.standing.Later, SaveDocuments: s.saveDocuments, Fault: s.notePartnerFault, Merging: s.activity.merging, Frontier: s.frontier,
+		Later: s.standing.Later, SaveDocuments: s.saveDocuments, Fault: s.notePartnerFault, Merging: s.activity.merging, Frontier: s.ledger.Visible,
 		Envoy:       func(origin string) string { return s.Puller.Envoy(origin) },
 		HoldsPoint:  s.sites.MayHaveTwo,
 		Heard:       func(origin string, at point) { s.standing.HearPoint(origin, at, false) },
@@ -39,7 +39,7 @@ func openCatalog(s *Store) *catalog.Catalog {
 func newLister(s *Store) *leaving.Lister {
 	return &leaving.Lister{
 		Identity: s.Identity, Board: s.Board, Keeper: s.Keeper, Peers: s.peers, Lease: s.lease, Disk: s.Disk,
-		Frontier: s.frontier, KnowsRevocations: s.Losses.KnowsRevocations,
+		Frontier: s.ledger.Visible, KnowsRevocations: s.Losses.KnowsRevocations,
 		Ready: func() bool {
 			all := record.AllPartitions()
 			return s.Ready() && len(s.standing.Unconfirmed(all)) == 0 && !s.Losses.Suspects(all)
@@ -55,6 +55,9 @@ func listQuery(s *Store) Query[inventory.Scope, catalog.Listing] {
 				return out, peers.NotReady(s.name)
 			}
 			held := s.frontier(shard.Partition, func(log frontier.Log) bool { return scope.Has(s.home, log) })
+			if scope != inventory.Whole {
+				held = held.Without(s.ledger.Recalled(shard.Partition))
+			}
 			out.Partitions, out.Spans = append(out.Partitions, shard.Partition), append(out.Spans, held.Minus(nil)...)
 			out.Unconfirmed = out.Unconfirmed || shard.Picture.Unconfirmed()
 			if len(s.Board.State().Sharing().Kinds(s.home)) > 0 {

@@ -12,7 +12,7 @@ import (
 // Substitute returns once divide.Copier.Substitute has finished, at a replica of the request's partition.
 func (a Archives) Substitute(ctx context.Context, req divide.Request) (found, uncopied []frontier.Span, _ error) {
 	for {
-		results, _, err := a.substituteQuery().AskAt(ctx, a.store, a.replica(0), partitionsOf(req.Wanted[:1]), false, req)
+		results, _, err := a.substituteQuery().AskWith(ctx, a.store, partitionsOf(req.Wanted[:1]), ReadOptions{Prefer: a.replica(0)}, req)
 		if err != nil {
 			return nil, nil, err
 		} else if r := results[0]; r.Done {

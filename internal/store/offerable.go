@@ -19,7 +19,7 @@ func (r *exportRound) Offerable(ctx context.Context, parts []record.Partition) (
 	s, l := r.store, r.layout
 	offers, own := map[record.Partition]frontier.Frontier{}, barrier.Shown{}
 	for _, p := range parts {
-		offers[p] = s.frontier(p, isShared)
+		offers[p] = s.ledger.Visible(p, isShared)
 		own[p] = s.frontier(p, func(log frontier.Log) bool { return isShared(log) && s.isHome(log) }) // second, so it has all that is offered
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)

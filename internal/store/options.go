@@ -15,9 +15,11 @@ type ReadOptions struct {
 	// Unconfirmed says that an earlier read of the same answer was. No replica then vouches for anything, so that rows,
 	// filters and counts all agree with the answer's label.
 	Unconfirmed bool
+
+	mending bool // the read is part of ending a loss, and so is answered while one is open
 }
 
 // AskWith is Ask under some options.
 func (q Query[Req, Resp]) AskWith(ctx context.Context, s *Store, parts []record.Partition, with ReadOptions, req Req) ([]Resp, Freshness, error) {
-	return q.ask(ctx, s, with.Prefer, queryRequest[Req]{Partitions: parts, Stale: with.Stale, Unconfirmed: with.Unconfirmed, Request: req})
+	return q.ask(ctx, s, with, queryRequest[Req]{Partitions: parts, Request: req})
 }

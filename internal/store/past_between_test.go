@@ -11,7 +11,7 @@ import (
 	"example.org/entente/client"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/service/past"
+	"example.org/entente/internal/service/past/differences"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -79,7 +79,7 @@ func TestChangesBetweenAnyTwoTimesLeaveNoneOut(t *testing.T) {
 							if i := slices.IndexFunc(page.Facts, func(c answer.Change) bool { return c.Thing == thing }); i >= 0 {
 								c = page.Facts[i]
 							}
-							want := past.KindOfChange(d.a.stores[0].Store.Policy().Rule(thing, "status"), was, is)
+							want := differences.KindOfChange(d.a.stores[0].Store.Policy().Rule(thing, "status"), was, is)
 							right := c.Change == want && (want == "" || c.Before == was && c.After == is)
 							if c.Unsure && (d.exact[from] && d.exact[to] || gravity(c.Change) < gravity(want)) || !c.Unsure && !right {
 								w.Errorf("from %d to %d, %q took %s from %+v to %+v, and it is listed as %+v", from, to, network, thing, was, is, c)

@@ -10,7 +10,7 @@ import (
 	"example.org/entente/client"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/service/past"
+	"example.org/entente/internal/service/past/differences"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -98,7 +98,7 @@ func TestAMergeWithNoCheckpointOfItsCutLeavesNoChangeOut(t *testing.T) {
 						was = answer.Unreported
 					}
 					c, listed := changes[thing]
-					want := past.KindOfChange(policy.Rule(thing, "status"), was, now)
+					want := differences.KindOfChange(policy.Rule(thing, "status"), was, now)
 					exact := !listed && want == "" || c.Change == want && c.Before == was
 					if listed && c.After != now || !exact && (!c.Unsure || gravity(c.Change) < gravity(want)) || c.Unsure && slices.Index(things, thing)%5 == 0 {
 						w.Errorf("%s went from %+v to %+v, and is listed as %+v", thing, was, now, c)

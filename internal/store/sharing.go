@@ -37,7 +37,7 @@ type copyRequest struct {
 // CopyFor returns once a reader that holds some spans could get all else that it is owed from logs that it may have.
 func (a Archives) CopyFor(ctx context.Context, reader string, holds []frontier.Span) error {
 	for {
-		done, _, err := a.copyQuery().AskAt(ctx, a.store, a.replica(0), nil, false, copyRequest{reader, holds})
+		done, _, err := a.copyQuery().AskWith(ctx, a.store, nil, ReadOptions{Prefer: a.replica(0)}, copyRequest{reader, holds})
 		if err != nil || !slices.Contains(done, false) {
 			return err
 		}

@@ -10,4 +10,10 @@
 
 **Test.** `TestACopyExcusesOnlyAContestThatItsInputShows` has the first fact's counted reports. The second fact was only read against the model's code.
 
-**Cost.** The check now accepts a second verdict for such a fact, and takes the product's word that the copy exists. A model that had not written it agreed that the checker had been wrong, but found it slightly looser than before: it would miss a product that invented a later copy, and it drops the report's start where the rule keeps the first copy's. Either could excuse a needless contest. It also marked all-clears, which is mended.
+**Cost.** The check now accepts a second verdict for such a fact, and takes the product's word that the copy exists. A model that had not written it agreed that the checker had been wrong, but found it slightly looser than before: it would miss a product that invented a later copy, which could excuse a needless contest. It also marked all-clears, which is mended.
+
+**Again.** The model had dropped such a report's start, where the rule keeps the first copy's. That failed seed 9401, on which an older report weighed 1 in the model and 0 in the product. A model that had written neither traced it, and the start is now kept (`TestAReportThatCameAgainKeepsItsStart`).
+
+**A third time.** Seed 9404 failed on two facts whose status and value were right. A report that had come again in a later era weighed 15 and 0 in the product, which times it by its last copy, and otherwise in the model, which timed it by its first.
+The model's second judgement now gives it the stamp of step 2, from its first copy's earliest to its last's latest. That may excuse other weights too, if the status and value are the model's own. It still excuses no other settled value (`TestACopyExcusesOtherWeightsButNoOtherSettledValue`).
+On that drill's stores, all twelve facts with such a report then matched exactly, where eight had.

@@ -17,6 +17,7 @@ The folders all built and passed the linter at `df37a1cc`, so check that commit 
 | `idle-cores.patch` | `92acd741` |
 | `judging-in-stages.patch` | `b1c29a27` |
 | `kernels.patch` | `d618f9a3` |
+| `lapse-behind-a-crowd.patch` | `ef412895` |
 | `mirror-passes.patch` | `5216c1e9` |
 | `mirrors-ahead.patch` | `28472cfd` |
 | `nice-bulk-work.patch` | `1b56cfda` |
@@ -27,5 +28,6 @@ The folders all built and passed the linter at `df37a1cc`, so check that commit 
 | `repair-beside-a-queue.patch` | `f94557d3` |
 | `shorter-decoding-loops.patch` | `b927ba32` |
 | `slower-beat.patch` | `236e91e3` |
+| `small-joins-in-a-rush.patch` | `f1bc7427` |
 | `status-as-bulk-work.patch` | `b8c2ff80` |
 | `vouching-for-a-gap.patch` | `28edad10` |

@@ -49,7 +49,7 @@ func TestUpgradedNetworksGoOnWhereTheyStopped(t *testing.T) {
 		// The carried file loads, and then the link brings the rest.
 		s.expect(`entente carry import for-norvale.entente && entente why bridge/51`, "closed (SETTLED", "patrol")
 		check(t, s.lab.Fault(t.Context(), "heal"))
-		if s.release == "cfa23309" || s.release == "df37a1cc" { // whose Tessaly keeps a kind to itself
+		if slices.Contains(releasesWithState, s.release) { // whose Tessaly keeps a kind to itself
 			s.expect(`entente share set lab/networks/tessaly --kind substation --with all`)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

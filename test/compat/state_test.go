@@ -7,10 +7,12 @@ import (
 	"example.org/entente/internal/testkit/ownprocess"
 )
 
-// Earlier releases had none of this state.
+// releasesWithState have links, areas, marks and sharing rules, which earlier ones had none of.
+var releasesWithState = []string{"cfa23309", "df37a1cc", "0.5.0"}
+
 func TestLinksAreasMarksAndSharingRulesOutliveAnUpgrade(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"cfa23309", "df37a1cc"} {
+	for _, release := range releasesWithState {
 		t.Run(release, func(t *testing.T) { stateOutlivesAnUpgrade(t, release) })
 	}
 }

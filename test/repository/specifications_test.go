@@ -14,7 +14,7 @@ import (
 func TestTheReferenceOfSpecificationsIsCurrent(t *testing.T) {
 	var index strings.Builder
 	index.WriteString("# Specifications\n\nThese pages give exact rules, designs and formats. Each lies beside its code, and assumes " +
-		"[the architecture](../architecture.md) and [the code's terms](../glossary.md#terms-in-the-code-and-its-specifications).\n\n")
+		"[the architecture](../architecture.md) and [the code's terms](glossary.md#terms-in-the-code-and-its-specifications).\n\n")
 	index.WriteString(reference.Table("Subject", "File"))
 	pages := files(t, ".md")
 	for _, name := range slices.Sorted(maps.Keys(pages)) {

@@ -28,6 +28,7 @@ type Comparer struct {
 	ToRebuild func() (done func())
 
 	rebuilt [record.Partitions]time.Time
+	audited [record.Partitions]map[string]uint64 // by peer, the last difference of labels that led to an audit
 }
 
 // A Peer is another replica of some partitions.
@@ -110,6 +111,8 @@ func (c *Comparer) Compare(ctx context.Context, with Peer, parts []record.Partit
 		alike, differ := ours[i].against(theirs[i])
 		if !alike {
 			busy++
+		} else if !differ {
+			c.auditIfLabelsDiffer(parts[i], with, ours[i], theirs[i])
 		}
 		if (differ || !alike && busy <= mostBusy) && c.lastsDiffering(ctx, with, parts[i]) {
 			c.rebuilt[parts[i]] = time.Now()
@@ -130,10 +133,30 @@ func (c *Comparer) differs(ctx context.Context, with Peer, p record.Partition) b
 			break
 		}
 		if alike, differ := ours[0].against(theirs[0]); alike {
+			if !differ {
+				c.auditIfLabelsDiffer(p, with, ours[0], theirs[0])
+			}
 			return differ
 		}
 	}
 	return false
+}
+
+// auditIfLabelsDiffer checks a partition's claims against this store's own logs, as the peer will in its turn.
+// Blocks that overlap leave a difference that later records do not change, so each is audited once.
+func (c *Comparer) auditIfLabelsDiffer(p record.Partition, with Peer, ours, theirs picturePrint) {
+	difference := ours.Labels - theirs.Labels
+	if difference == 0 || difference == c.audited[p][with.Name] {
+		return
+	}
+	defer c.ToRebuild()()
+	if c.Picture.Partition(p).AuditAll() != nil {
+		return // the next turn tries again
+	}
+	if c.audited[p] == nil {
+		c.audited[p] = map[string]uint64{}
+	}
+	c.audited[p][with.Name] = difference
 }
 
 func (c *Comparer) lastsDiffering(ctx context.Context, with Peer, p record.Partition) bool {

@@ -143,7 +143,7 @@ func (t *Table) Near(ctx context.Context, gateway, partner string, bound time.Du
 	return err == nil && trip > 0 && trip < bound
 }
 
-// LightHeader tells home's own gateway that a fetch is so small that it need neither wait for others nor hold them back.
+// LightHeader tells home's own gateway that a fetch takes so little of its link that it need neither wait for others nor hold them back.
 const LightHeader = "Entente-Light"
 
 type lightKey struct{}

@@ -113,7 +113,7 @@ func (c *Checker) fingerprint(p record.Partition, other string) fingerprint {
 		return fingerprint{}
 	}
 	_, sum, err := c.Ledger.Tally(p)
-	shared, inCommon := c.Ledger.View(p, func(log frontier.Log) bool { return log.Lane.Shared() }), common(c.Board.State(), other)
+	shared, inCommon := c.Ledger.Visible(p, func(log frontier.Log) bool { return log.Lane.Shared() }), common(c.Board.State(), other)
 	held := shared.Only(inCommon)
 	if err == nil && len(held) < len(shared) {
 		sum, err = c.sumOf(p, c.Ledger.Origins(p), other, inCommon)

@@ -89,7 +89,7 @@ func (c *Copier) copies(p record.Partition) ([]sharing.Copy, error) {
 }
 
 func (c *Copier) own(p record.Partition) frontier.Frontier {
-	return c.Ledger.View(p, func(log frontier.Log) bool { return inventory.Own.Has(c.Ledger.Home, log) })
+	return c.Ledger.Visible(p, func(log frontier.Log) bool { return inventory.Own.Has(c.Ledger.Home, log) })
 }
 
 // Wanted returns the spans of a partition that must be copied for a reader, which holds some.

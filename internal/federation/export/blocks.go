@@ -21,6 +21,15 @@ func (x *Server) serveHomeFetch(ctx context.Context, req fetch.Request, w io.Wri
 	return x.sendBlocks(ctx, req, w, nil)
 }
 
+func (x *Server) serveVisible(ctx context.Context, req fetch.Request, w io.Writer) error {
+	var spans []frontier.Span
+	for _, span := range req.Spans {
+		spans = append(spans, x.Ledger.Recalled(span.Log.Partition).Lacks(span)...)
+	}
+	req.Spans = spans
+	return x.serveHomeFetch(ctx, req, w)
+}
+
 // ServeFetch answers a partner's fetch of blocks, of a summary's pieces, or of parts of a table.
 func (x *Server) ServeFetch(ctx context.Context, req fetch.Request, w io.Writer) error {
 	if len(req.Pieces) > 0 {

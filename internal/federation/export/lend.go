@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/federation/fetch"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/model/record"
@@ -41,7 +42,7 @@ func (x *Server) relayPiece(ctx context.Context, asked *summarysync.Request) (su
 	for turn := 0; turn < tries && errors.Is(declined, fetch.ErrNoWay); turn++ {
 		if next, ok := x.Fetcher.WayTo(key, req.Via, turn); ok && req.Scope.MayShow(x.Board.State().Sharing(), next.Network) {
 			// After an error there is still no way.
-			_ = x.Fetcher.Pieces(ctx, x.Fetcher.Endpoint(next), []summarysync.Request{req}, nil, func(_ int, got summarysync.Signed, why error) error {
+			_ = x.Fetcher.Pieces(route.Lightly(ctx), x.Fetcher.Endpoint(next), []summarysync.Request{req}, nil, func(_ int, got summarysync.Signed, why error) error {
 				signed, declined = got, why
 				return nil
 			})

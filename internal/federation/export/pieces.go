@@ -68,7 +68,8 @@ func (x *Server) answerPiece(ctx context.Context, req *summarysync.Request) piec
 	if err := cmp.Or(x.Replica.MayServe(rpc.Caller(ctx).Network), req.Scope.Allowed(x.Board.State().Sharing(), readersOf(ctx, req)...)); err != nil {
 		return pieceAnswer{declined: err}
 	}
-	if slices.ContainsFunc(req.Scope.New, func(span frontier.Span) bool { return !x.gives(ctx, span) }) {
+	if slices.ContainsFunc(req.Scope.New, func(span frontier.Span) bool { return !x.gives(ctx, span) }) ||
+		x.Ledger.Recalled(req.Scope.Key.Partition).Overlaps(slices.Concat(req.Scope.Base, req.Scope.Earlier, req.Scope.New)...) {
 		return pieceAnswer{declined: summarysync.ErrWithheld}
 	}
 	signed, err := get(ctx, req)

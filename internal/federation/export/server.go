@@ -9,7 +9,7 @@
 //
 // Invariants:
 //
-//   - Only shared lanes leave.
+//   - Only shared lanes leave, and nothing of them that is recalled.
 //   - No record, piece or table goes to a partner that is paused or has left, or from which its origin withholds.
 //   - Nor does any, or any seal, that is made of a log which the sharing rules keep from it.
 //     Only to look for a fork is it shown such a log, and only one that has no record of a withheld kind.
@@ -84,6 +84,7 @@ func New(ctx context.Context, c Config) *Server {
 // Register adds the calls that home stores and other networks may make.
 func (x *Server) Register(home, partner *http.ServeMux) {
 	fetch.Call.Handle(home, x.serveHomeFetch)
+	fetch.CallVisible.Handle(home, x.serveVisible)
 
 	fetch.CallWatch.Handle(partner, rationed(x, x.serveWatch))
 	fetch.Call.Handle(partner, rationed(x, x.ServeFetch))

@@ -145,7 +145,7 @@ func (x *Server) teach(ctx context.Context, l peers.Layout, maker *tables.Maker,
 			if name == x.name || x.Peers.Get(name).Dead() {
 				continue
 			}
-			if err = x.Fetcher.Blocks(ctx, x.Peers.Get(name).Endpoint(), spans, func(blocks []block.Block) (err error) {
+			if err = x.Fetcher.BlocksBy(ctx, fetch.CallVisible, x.Peers.Get(name).Endpoint(), spans, nil, nil, func(blocks []block.Block) (err error) {
 				defer x.Core(work)()
 				for _, b := range blocks {
 					err = errors.Join(err, maker.Add(b))

@@ -31,6 +31,9 @@ const CallSummary rpc.Stream[Request] = route.SummaryCall
 // CallToCompare is Call for a partner that holds the same spans, and only looks for a fork. See package crosscheck.
 const CallToCompare rpc.Stream[Request] = "store/fetch-to-compare"
 
+// CallVisible is Call at home, without the records that are recalled. It is for making what partners will see.
+const CallVisible rpc.Stream[Request] = "store/fetch-visible"
+
 // Stall is how long a fetch waits for its next byte.
 const Stall = 30 * time.Second
 

@@ -2,18 +2,14 @@ package fetch
 
 import (
 	"bufio"
-	"bytes"
-	"compress/flate"
-	"errors"
 	"io"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/zeebo/xxh3"
 
-	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/format/deflated"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
 )
@@ -113,25 +109,10 @@ func (w *Writer) Finish() error {
 	return w.Flush()
 }
 
-// Each of the deflaters takes a megabyte.
-var deflaters = sync.Pool{New: func() any {
-	w, _ := flate.NewWriter(nil, flate.BestSpeed) // the level is good
-	return w
-}}
-
 // deflate packs a bundle, whose spans repeat one another, as do the seals that a relay passes on.
-func deflate(bundle *block.Bundle) []byte {
-	var packed bytes.Buffer
-	w := deflaters.Get().(*flate.Writer)
-	defer deflaters.Put(w)
-	w.Reset(&packed)
-	_, _ = w.Write(wire.MustMarshal(bundle)) // a buffer cannot fail
-	_ = w.Close()
-	return packed.Bytes()
-}
+func deflate(bundle *block.Bundle) []byte { return deflated.Fast.Marshal(bundle) }
 
 func inflate(packed []byte) (bundle block.Bundle, _ error) {
-	plain, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), mostBody))
-	err = errors.Join(err, wire.Unmarshal(plain, &bundle))
+	err := deflated.Unmarshal(packed, mostBody, &bundle)
 	return bundle, err
 }

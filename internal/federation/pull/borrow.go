@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/federation/fetch"
 	"example.org/entente/internal/federation/schedule"
 	"example.org/entente/internal/federation/summarysync"
@@ -374,7 +375,8 @@ func (b *borrower) fetch(next fetch.Way, relayed []*relayedRequest) (kept int, e
 		requests = append(requests, summarysync.Request{Scope: l.Scope, Tiers: l.Tiers, Basis: l.basis, Most: l.most})
 	}
 	var astray error
-	err = pl.Fetcher.Pieces(pl.ctx, from, requests, nil, func(i int, signed summarysync.Signed, why error) error {
+	// A relay gets them one by one, so the call is long and mostly idle. Were other fetches to yield to it, the link would look choked.
+	err = pl.Fetcher.Pieces(route.Lightly(pl.ctx), from, requests, nil, func(i int, signed summarysync.Signed, why error) error {
 		p := verify.Piece{Piece: &relayed[i].Piece}
 		if p.Signed, p.By = signed, pl.name; why == nil {
 			why = pl.Verifier.VetPiece(from, &p)

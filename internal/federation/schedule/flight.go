@@ -89,7 +89,7 @@ func (s *Scheduler) yield(now time.Time, limits Limits) (recall []*Flight) {
 
 // shed recalls the streams beyond what the links have turned out to carry, from the least pressing and least advanced.
 func (s *Scheduler) shed(now time.Time, fast []*link, streams int) []*Flight {
-	flights := s.on(fast...)
+	flights := slices.DeleteFunc(s.on(fast...), isLight) // as in room, or what that starts would be recalled at once
 	// A few too many end soon enough by themselves.
 	if !s.choked || len(flights) <= 2*streams || now.Sub(flights[0].began) < patience {
 		return nil

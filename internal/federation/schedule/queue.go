@@ -35,6 +35,8 @@ func (w Want) Part(span frontier.Span) Want {
 	return w
 }
 
+func (w *Want) isHistory() bool { return w.Kind == Records && (w.Old || !w.News) }
+
 // A Job is wants of one rank that one store can serve in one call.
 type Job []Want
 
@@ -71,6 +73,7 @@ type Queue struct {
 	places  Places
 	relayed map[string]*Places // by origin
 	history [record.Partitions]Backlog
+	offered map[string]*[record.Partitions]int64 // the bytes of that, by origin
 }
 
 // A line is the wants of one rank.
@@ -82,7 +85,7 @@ type line struct {
 
 // Put adds a want.
 func (q *Queue) Put(w Want) {
-	l := &q.lines[q.rank(w)]
+	l := &q.lines[q.rank(&w)]
 	l.wants, l.sorted = append(l.wants, w), false
 	q.count(l, w, 1)
 }
@@ -95,19 +98,37 @@ func (q *Queue) count(l *line, w Want, sign int64) {
 		q.own += q.size.Bytes - before
 	}
 	q.history[w.Span.Log.Partition].add(w, q.size.Bytes-before)
+	if origin := w.Span.Log.Origin; w.isHistory() {
+		if q.offered == nil {
+			q.offered = map[string]*[record.Partitions]int64{}
+		}
+		if q.offered[origin] == nil {
+			q.offered[origin] = new([record.Partitions]int64)
+		}
+		q.offered[origin][w.Span.Log.Partition] += q.size.Bytes - before
+	}
 }
 
 // Drop removes wants.
 func (q *Queue) Drop(unwanted func(Want) bool) {
+	q.remove(func(_ rank, w *Want) bool { return unwanted(*w) })
+}
+
+// remove returns the wants that it takes out. The others keep their order.
+func (q *Queue) remove(which func(rank, *Want) bool) (removed []Want) {
 	for r := range q.lines {
-		q.lines[r].wants = slices.DeleteFunc(q.lines[r].wants, func(w Want) bool {
-			if !unwanted(w) {
-				return false
+		l, kept := &q.lines[r], 0
+		for i := range l.wants {
+			if w := &l.wants[i]; which(rank(r), w) {
+				q.count(l, *w, -1)
+				removed = append(removed, *w)
+			} else if kept++; kept <= i {
+				l.wants[kept-1] = *w
 			}
-			q.count(&q.lines[r], w, -1)
-			return true
-		})
+		}
+		l.wants = slices.Delete(l.wants, kept, len(l.wants))
 	}
+	return removed
 }
 
 // Len returns the number of wants.
@@ -186,15 +207,30 @@ func (l *line) sort(partner string) {
 	for _, w := range l.wants {
 		sizes[w.Span.Log.Partition].add(w, sign)
 	}
-	slices.SortStableFunc(l.wants, func(x, y Want) int {
-		p, q := x.Span.Log.Partition, y.Span.Log.Partition
-		if failed := cmp.Compare(min(y.Refusals+y.Mishaps, 1), min(x.Refusals+x.Mishaps, 1)); failed != 0 {
-			return failed
-		} else if a, b := x.sharesBodyWith(partner), y.sharesBodyWith(partner); a != b {
-			return cmp.Compare(b, a)
+	// A county's line has tens of thousands of wants, which are too large to be swapped about.
+	type key struct {
+		shares           string
+		total, bytes     int64
+		index            int32
+		partition, tried uint8
+	}
+	keys := make([]key, len(l.wants))
+	for i := range l.wants {
+		w := &l.wants[i]
+		p := w.Span.Log.Partition
+		keys[i] = key{w.sharesBodyWith(partner), sizes[p].Bytes, w.Bytes, int32(i), uint8(p), uint8(min(w.Refusals+w.Mishaps, 1))}
+	}
+	slices.SortFunc(keys, func(x, y key) int {
+		if x.tried != y.tried || x.shares != y.shares {
+			return cmp.Or(cmp.Compare(y.tried, x.tried), cmp.Compare(y.shares, x.shares))
 		}
-		return cmp.Or(cmp.Compare(sizes[p].Bytes, sizes[q].Bytes), cmp.Compare(p, q), cmp.Compare(x.Bytes, y.Bytes))
+		return cmp.Or(cmp.Compare(x.total, y.total), cmp.Compare(x.partition, y.partition), cmp.Compare(x.bytes, y.bytes), cmp.Compare(x.index, y.index))
 	})
+	wants := make([]Want, len(keys), cap(l.wants))
+	for i, k := range keys {
+		wants[i] = l.wants[k.index]
+	}
+	l.wants = wants
 	l.sorted = true
 }
 

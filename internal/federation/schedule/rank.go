@@ -59,9 +59,11 @@ const (
 
 var rankOfRows = [...]rank{UrgentRows: urgentRows, HazardRows: hazardRows, OtherRows: otherRows, Patch: patches, TablePart: tableParts}
 
+func (r rank) isNews() bool { return r == urgentNews || r == otherNews }
+
 func (r rank) isSummary() bool { return slices.Contains(rankOfRows[UrgentRows:], r) }
 
-func (q *Queue) rank(w Want) rank {
+func (q *Queue) rank(w *Want) rank {
 	byLane := func(urgent, other rank) rank {
 		if w.Span.Log.Lane.Plain() == frontier.Urgent {
 			return urgent
@@ -106,15 +108,16 @@ func (s *Scheduler) Place(origin string, places *Places, relayed map[string]*Pla
 	if s.origin == origin && s.places == *places && maps.EqualFunc(s.relayed, relayed, func(a, b *Places) bool { return *a == *b }) {
 		return nil
 	}
-	old := s.lines
-	s.Queue = Queue{origin: origin, places: *places, relayed: relayed}
-	for _, l := range old {
-		for _, w := range l.wants {
-			s.Put(w)
-		}
+	var moved []Want
+	if s.origin != origin { // by which wants are counted and sorted
+		moved = s.remove(func(rank, *Want) bool { return true })
+	}
+	s.origin, s.places, s.relayed = origin, *places, relayed
+	for _, w := range append(moved, s.remove(func(r rank, w *Want) bool { return s.rank(w) != r })...) {
+		s.Put(w)
 	}
 	for _, f := range s.on(s.links...) {
-		if r := s.rank(f.Job[0]); f.rank < deferredUrgent && r >= deferredUrgent {
+		if r := s.rank(&f.Job[0]); f.rank < deferredUrgent && r >= deferredUrgent {
 			if f.rank = r; float64(f.size.Bytes-f.measured) > f.gauge.rate()*nearlyDone.Seconds() {
 				f.recalled, recall = true, append(recall, f)
 			}
@@ -131,19 +134,7 @@ func (s *Scheduler) Age(now time.Time) {
 	if measured < linkMemory/2 || float64(q.lines[urgentNews].bytes+q.lines[otherNews].bytes) < rate*flood.Seconds() {
 		return
 	}
-	var aged []Want
-	for _, r := range []rank{urgentNews, otherNews} {
-		l := &q.lines[r]
-		l.wants = slices.DeleteFunc(l.wants, func(w Want) bool {
-			stale := !w.Old && w.After.Before(before)
-			if stale {
-				q.count(l, w, -1)
-				aged = append(aged, w)
-			}
-			return stale
-		})
-	}
-	for _, w := range aged {
+	for _, w := range q.remove(func(r rank, w *Want) bool { return r.isNews() && !w.Old && w.After.Before(before) }) {
 		w.Old = true
 		q.Put(w)
 	}
@@ -153,7 +144,7 @@ func (s *Scheduler) Age(now time.Time) {
 type Backlog struct{ Urgent, All int64 }
 
 func (b *Backlog) add(w Want, bytes int64) {
-	if w.Kind != Records || w.News && !w.Old {
+	if !w.isHistory() {
 		return
 	}
 	if b.All += bytes; w.Span.Log.Lane.Plain() == frontier.Urgent {
@@ -175,18 +166,15 @@ func (s *Scheduler) Backlogs() [record.Partitions]Backlog {
 
 // Offered returns the bytes of an origin's history that are queued or in flight, by partition.
 func (s *Scheduler) Offered(origin string) (bytes [record.Partitions]int64) {
-	add := func(wants []Want) {
-		for _, w := range wants {
-			if w.Kind == Records && w.Span.Log.Origin == origin && (w.Old || !w.News) {
+	if queued := s.offered[origin]; queued != nil {
+		bytes = *queued
+	}
+	for _, f := range s.flights {
+		for _, w := range f.Job {
+			if w.isHistory() && w.Span.Log.Origin == origin {
 				bytes[w.Span.Log.Partition] += min(w.Bytes, 1<<40)
 			}
 		}
-	}
-	for _, l := range s.lines {
-		add(l.wants)
-	}
-	for _, f := range s.flights {
-		add(f.Job)
 	}
 	return bytes
 }

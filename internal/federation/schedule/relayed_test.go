@@ -75,4 +75,50 @@ func TestARelaysNewReportsLeaveABacklogItsStreams(t *testing.T) {
 	}
 }
 
+// A link is taken for choked after one slow call, or while only news crosses. New reports then never leave its one stream.
+func TestSteadyNewsDoesNotKeepAGoodLinkChoked(t *testing.T) {
+	const tick, linkRate, backlog = 50 * time.Millisecond, 600_000, 16 << 20
+	for seed := range uint64(20) {
+		r, now := rand.New(rand.NewPCG(seed, 0)), time.Now()
+		var s Scheduler
+		s.Place("hub", new(Places), nil)
+		origin, roundTrip := []string{"hub", "kent"}[seed%2], time.Duration(500+r.IntN(700))*time.Millisecond
+		put := func(w Want) {
+			from := r.Uint64N(1 << 40)
+			w.Span, w.After = frontier.Span{Log: frontier.Log{Origin: origin, Lane: frontier.Bulk}, Range: frontier.Range{From: from, To: from + 1}}, now
+			s.Put(w)
+		}
+		s.Choked()
+		for range backlog / 8192 {
+			put(Want{Bytes: 8192})
+		}
+		var flying []*Flight
+		crossed := int64(0)
+		for i := range 2 * time.Minute / tick {
+			if now = now.Add(tick); i%2 == 0 {
+				put(Want{Bytes: 256, News: true})
+			}
+			share := int64(linkRate*tick.Seconds()) / int64(max(1, len(flying)))
+			flying = slices.DeleteFunc(flying, func(f *Flight) bool {
+				if now.Sub(f.began) >= roundTrip {
+					f.Received(int(min(share, f.size.Bytes-f.Bytes())))
+				}
+				if f.Bytes() < f.size.Bytes {
+					return false
+				}
+				if s.Land(now, f, false); !f.Job[0].News {
+					crossed += f.size.Bytes
+				}
+				return true
+			})
+			start, _ := s.Step(now, Limits{Links: []string{"a"}, Streams: 6, Records: 1 << 16}, claimAll)
+			flying = append(flying, start...)
+		}
+		// The partner's own reports come in its watch as a rule. Those that must be fetched may take every stream but one.
+		if origin == "hub" && crossed < backlog/4 || origin != "hub" && crossed != backlog {
+			t.Errorf("seed %d: %d bytes crossed in two minutes", seed, crossed)
+		}
+	}
+}
+
 func claimAll(s frontier.Span, _ bool) ([]frontier.Span, bool) { return []frontier.Span{s}, true }

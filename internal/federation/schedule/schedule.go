@@ -213,6 +213,10 @@ func (s *Scheduler) room(fast []*link, streams int, r rank) bool {
 			return len(ofRank) == 0
 		}
 	}
+	// Nor do any others. If they took the only stream, their few bytes would be all that is ever measured, and earn no second.
+	if !r.isNews() && s.lines[urgentNews].bytes+s.lines[otherNews].bytes <= leastJob && !slices.ContainsFunc(flights, func(f *Flight) bool { return !f.rank.isNews() }) {
+		flights = nil
+	}
 	flights = slices.DeleteFunc(flights, isLight)
 	if r == urgentRows {
 		flights = slices.DeleteFunc(flights, func(f *Flight) bool { return f.rank >= deferredUrgent })
@@ -226,7 +230,7 @@ const lightRecords, lightBytes = 1024, 256 << 10
 // isLight reports whether all that waits in a rank is a few new reports that the partner relays.
 func (s *Scheduler) isLight(r rank) bool {
 	l := &s.lines[r]
-	return (r == urgentNews || r == otherNews) && !s.choked && l.bytes <= lightBytes && s.origin != "" &&
+	return r.isNews() && !s.choked && l.bytes <= lightBytes && s.origin != "" &&
 		slices.ContainsFunc(l.wants, func(w Want) bool { return w.Span.Log.Origin != s.origin })
 }
 

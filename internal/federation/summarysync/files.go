@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -45,6 +47,11 @@ type files struct {
 	last int64            // the number in the newest name
 	live map[string]int64 // bytes, by origin
 	idle []*file          // with no users, and yet to be retired
+
+	// Only tidy uses these, one call at a time.
+	retired      []file // in the order of their names, once listed
+	retiredBytes int64
+	listed       bool
 }
 
 // write saves some pieces of one origin. The caller is the file's first user.
@@ -150,21 +157,44 @@ func (fs *files) tidy() error {
 	if len(idle) == 0 {
 		return nil
 	}
+	if err := fs.listRetired(); err != nil {
+		return err
+	}
 	for _, f := range idle {
 		if err := fs.disk.Rename(f.name, retiredPrefix+f.name); err != nil {
 			return err
 		}
+		fs.noteRetired(file{name: retiredPrefix + f.name, size: f.size})
+	}
+	for ; fs.retiredBytes > mostRetired; fs.retired = fs.retired[1:] {
+		if err := fs.disk.Remove(fs.retired[0].name); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		fs.retiredBytes -= fs.retired[0].size
+	}
+	return nil
+}
+
+// listRetired finds those of earlier runs, once. A county has tens of thousands.
+func (fs *files) listRetired() error {
+	if fs.listed {
+		return nil
 	}
 	names, err := fs.disk.List()
-	for i, kept := len(names)-1, int64(0); i >= 0 && err == nil; i-- {
-		if !strings.HasPrefix(names[i], retiredPrefix+livePrefix) {
-			continue
-		}
-		if kept += fs.sizeOf(names[i]); kept > mostRetired {
-			err = fs.disk.Remove(names[i])
+	if fs.listed = err == nil; err != nil {
+		return err
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, retiredPrefix+livePrefix) {
+			fs.noteRetired(file{name: name, size: fs.sizeOf(name)})
 		}
 	}
-	return err
+	return nil
+}
+
+func (fs *files) noteRetired(f file) {
+	at, _ := slices.BinarySearchFunc(fs.retired, f, func(a, b file) int { return strings.Compare(a.name, b.name) })
+	fs.retired, fs.retiredBytes = slices.Insert(fs.retired, at, f), fs.retiredBytes+f.size
 }
 
 func (fs *files) sizeOf(name string) int64 {

@@ -1,27 +1,50 @@
 package summarysync
 
 import (
-	"encoding/binary"
-	"hash/crc32"
+	"fmt"
+	"slices"
 	"testing"
 
-	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/testkit/memdisk"
 )
 
-// FuzzFile starts a replica on a file with any piece, under a checksum that fits.
-func FuzzFile(f *testing.F) {
-	f.Add([]byte{}, uint16(0), []byte{})
-	f.Add([]byte{}, uint16(9), []byte{1})
-	f.Add(wire.MustMarshal(Piece{}), uint16(0), []byte{})
-	f.Fuzz(func(t *testing.T, piece []byte, at uint16, edit []byte) {
-		r := newReplica(t)
-		if len(piece) == 0 {
-			piece = wire.MustMarshal(r.opening(All, 0, 6))
-			copy(piece[int(at)%len(piece):], edit)
+// A heavyDisk has files that each seem to take a tenth of mostRetired, and counts those that are opened.
+type heavyDisk struct {
+	host.Disk
+	opened int
+}
+
+type heavyFile struct{ host.File }
+
+func (heavyFile) Size() (int64, error) { return mostRetired / 10, nil }
+
+func (d *heavyDisk) Open(name string) (host.File, error) {
+	d.opened++
+	f, err := d.Disk.Open(name)
+	return heavyFile{f}, err
+}
+
+func TestTheNewestRetiredFilesAreKeptAndNoneIsOpenedTwice(t *testing.T) {
+	const earlier, all = 5, 30
+	disk := &heavyDisk{Disk: memdisk.New(1, 0).Mount()}
+	fs := files{disk: disk}
+	var want []string
+	for i := range all {
+		name := fmt.Sprintf("%s%016x", livePrefix, i)
+		if want = append(want, retiredPrefix+name); i < earlier {
+			name = retiredPrefix + name
+		} else {
+			fs.idle = []*file{{name: name, size: mostRetired / 10}}
 		}
-		file := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(len(piece))), crc32.ChecksumIEEE(piece))
-		r.must(host.WriteFile(r.disk, livePrefix+"0000000000000001", append(file, piece...)))
-		r.start()
-	})
+		if err := host.WriteFile(disk, name, nil); err != nil {
+			t.Fatal(err)
+		}
+		if err := fs.tidy(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got, err := disk.List(); err != nil || !slices.Equal(got, want[all-10:]) || disk.opened > earlier {
+		t.Errorf("%d files were opened, and %q are left, %v", disk.opened, got, err)
+	}
 }

@@ -43,12 +43,14 @@ func (a *Auditor) saveDoubts(key summarysync.Key, warnings []summarysync.Warning
 	}
 	state, policy := a.Board.State(), a.Summaries.Policy()
 	confined := slices.ContainsFunc(state.Partners(), func(partner string) bool { return state.Withholds(key.Origin, partner) })
+	// Home's own rule cannot guard a kind that the origin restricts, since home may widen it.
+	// The reports of a kind that home has declined, or has yet to catch up with, are lacking only here.
+	keptHome := slices.Concat(state.Sharing().Restricted(key.Origin), state.Sharing().Partial(key.Origin, state.Home()))
 	for some := range slices.Chunk(warnings, atOnce) {
 		doubts := make([]record.Record, len(some))
 		for i := range some {
-			// Home's own rule cannot guard a kind that the origin restricts, since home may widen it.
 			doubts[i] = some[i].Doubt(policy, state.Home(), now)
-			doubts[i].HomeOnly = confined || sharing.Among(state.Sharing().Restricted(key.Origin), doubts[i].Thing) >= 0
+			doubts[i].HomeOnly = confined || sharing.Among(keptHome, doubts[i].Thing) >= 0
 		}
 		if err := a.Save(ctx, key.Partition, doubts); err != nil {
 			return err

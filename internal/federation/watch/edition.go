@@ -107,10 +107,9 @@ func (e *export) edition(ctx context.Context, round Round, parts []record.Partit
 // draw makes an edition. The order is the proof: read the clock, then meet a majority, then look.
 func (e *export) draw(ctx context.Context, ed *edition, round Round, parts []record.Partition) {
 	defer close(ed.made)
-	if now, ok := e.Replica.Floor(); ok {
-		if except, unconfirmed, ok := round.Confirm(ctx, parts); ok {
-			ed.at, ed.except, ed.unconfirmed = now, except, record.SetOf(unconfirmed)
-		}
+	now, timed := e.Replica.Floor()
+	if except, unconfirmed, ok := round.Confirm(ctx, parts); ok && timed { // with no time, the majority still tells what is recalled
+		ed.at, ed.except, ed.unconfirmed = now, except, record.SetOf(unconfirmed)
 	}
 	if offerable, unsaved := round.Offerable(ctx, parts); ctx.Err() == nil {
 		ed.round, ed.offerable, ed.except = round, offerable, append(ed.except, unsaved...)

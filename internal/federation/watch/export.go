@@ -50,6 +50,7 @@ type export struct {
 	opening      []frontier.Span         // the first offers, while they take more than one bulletin
 	recent       []frontier.Span         // left out of those, to be enclosed next
 	waiting      *subscriber             // from one bulletin until it has the edition for the next
+	retracted    bool                    // something that it has offered has been recalled
 }
 
 func (e *export) isPrompt(log frontier.Log) bool {
@@ -69,10 +70,10 @@ func (x Exporter) Serve(ctx context.Context, watcher string, req Request, w io.W
 	room := min(max(req.Room, 0), MostRoom)
 	e := &export{Exporter: x, watcher: watcher, Request: req, room: rate.NewLimiter(rate.Limit(room), int(min(room, mostEnclosed)))}
 	defer func() { x.Press.unsubscribe(e.waiting) }()
-	for n, sent := 0, time.Now(); ; n++ {
+	for n, began, sent := 0, time.Now(), time.Now(); ; n++ {
 		b, err := e.next(ctx)
 		// This comes second, since a point also vouches for the revocations that were made before it.
-		if err = cmp.Or(err, x.Replica.MayServe(watcher)); err != nil {
+		if err = cmp.Or(err, x.Replica.MayServe(watcher), e.unlessRetracted(began)); err != nil {
 			return err
 		}
 		if err := e.heedRules(&b); err != nil {
@@ -148,7 +149,7 @@ func (e *export) waitForNews(ctx context.Context, gap, limit time.Duration) {
 			return
 		}
 		for i, p := range e.Holding.Partitions {
-			if e.served[p] && !e.Logs.View(p, isShared).Is(e.looked[i]) && len(e.Logs.View(p, e.isPrompt).Minus(e.prompt[i])) > 0 {
+			if e.served[p] && !e.Logs.View(p, isShared).Is(e.looked[i]) && len(e.Logs.Visible(p, e.isPrompt).Minus(e.prompt[i])) > 0 {
 				return
 			}
 		}
@@ -229,6 +230,7 @@ func (e *export) look(ed *edition, ready record.PartitionSet) (opening, fresh, r
 		all = all.Only(func(log frontier.Log) bool { return !withholds(log.Origin) })
 		e.looked[i] = all // a copy if anything is withheld, so that is looked at again
 		all = e.listing(p, all)
+		e.noteRecalled(p, e.prompt[i])
 		prompt := all.Only(e.isPrompt)
 		if e.served[p] {
 			fresh = append(fresh, prompt.Minus(e.prompt[i])...)

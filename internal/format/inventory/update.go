@@ -1,14 +1,10 @@
 package inventory
 
 import (
-	"bytes"
-	"compress/flate"
 	"fmt"
-	"io"
 	"slices"
-	"sync"
 
-	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/format/deflated"
 	"example.org/entente/internal/model/frontier"
 )
 
@@ -34,12 +30,6 @@ func (v *Inventory) frontier() frontier.Frontier {
 // Summary describes the inventory's spans to someone who may have a later one.
 func (v *Inventory) Summary() frontier.Summary { return v.frontier().Summary() }
 
-// Each of the deflaters takes a megabyte.
-var deflaters = sync.Pool{New: func() any {
-	w, _ := flate.NewWriter(nil, flate.DefaultCompression) // the level is valid
-	return w
-}}
-
 // Beyond returns the update for the holder of a Summary.
 func (v *Inventory) Beyond(theirs frontier.Summary) *Update {
 	return &Update{Head: v.Head, Spans: pack(v.frontier().Beyond(theirs))}
@@ -49,24 +39,14 @@ func pack(spans []frontier.Span) []byte {
 	if len(spans) == 0 {
 		return nil
 	}
-	var packed bytes.Buffer
-	w := deflaters.Get().(*flate.Writer)
-	defer deflaters.Put(w)
-	w.Reset(&packed)
-	_, _ = w.Write(wire.MustMarshal(spans)) // a buffer cannot fail
-	_ = w.Close()
-	return packed.Bytes()
+	return deflated.Small.Marshal(spans)
 }
 
 func (u *Update) unpack() (spans []frontier.Span, _ error) {
 	if len(u.Spans) == 0 {
 		return nil, nil
 	}
-	plain, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(u.Spans)), maxPlain))
-	if err == nil {
-		err = wire.Unmarshal(plain, &spans)
-	}
-	if err != nil {
+	if err := deflated.Unmarshal(u.Spans, maxPlain, &spans); err != nil {
 		return nil, fmt.Errorf("read an inventory of at most %d MiB: %w", maxPlain>>20, err)
 	}
 	return spans, nil

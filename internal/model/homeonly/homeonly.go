@@ -1,6 +1,6 @@
 // Package homeonly decides which observations would give a home-only report away,
 // and so must stay at home with it: those that repeat, retell, cite, withdraw or rule on one.
-// It goes by what is held. A report that has yet to arrive keeps nothing at home.
+// It goes by what is held. A report that has yet to arrive keeps nothing at home, and [Exposing] says what it recalls when it does.
 package homeonly
 
 import (

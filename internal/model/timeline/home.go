@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// HomeDigest stands for all that orders one network's own stamps: its home crossings and its caps.
+// HomeDigest stands for all that orders one network's own stamps: its home crossings, its caps and the time that it has lost.
 func (o *Order) HomeDigest(network string) [sha256.Size]byte {
 	hash := sha256.New()
 	if o != nil {
@@ -22,6 +22,10 @@ func (o *Order) HomeDigest(network string) [sha256.Size]byte {
 			if era.Network == network {
 				fmt.Fprintf(hash, "cap %d %d\n", era.Era, o.caps[era])
 			}
+		}
+		for _, s := range o.stalls[network] {
+			at := s.instant()
+			fmt.Fprintf(hash, "lost %d %d %d %d\n", at.Era, at.MS, s.Since, s.ms)
 		}
 	}
 	return [sha256.Size]byte(hash.Sum(nil))

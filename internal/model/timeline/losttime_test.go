@@ -102,3 +102,11 @@ func TestTwoStoresThatTellOfOneGainDoNotHideIt(t *testing.T) {
 		t.Errorf("got %+v and %d ms", last, ms)
 	}
 }
+
+// Lost time can queue a fact, so a summary that was made before it is of another basis.
+func TestOnlyANetworksOwnLostTimeChangesItsHomeDigest(t *testing.T) {
+	before, after := NewOrder(Evidence{}), NewOrder(Evidence{LostTimes: []LostTime{{Era: n1, At: hour, Since: 1, Total: hour}}})
+	if before.HomeDigest(n1.Network) == after.HomeDigest(n1.Network) || before.HomeDigest("other") != after.HomeDigest("other") {
+		t.Error("the digests do not follow who has lost time")
+	}
+}

@@ -28,7 +28,7 @@ func TestAClosureJustAfterItsDeviceRestartedItsNumberingIsHeard(t *testing.T) {
 func TestAWarningThatComesAgainIsNoLessCautiousThanARetryOrNews(t *testing.T) {
 	t.Parallel()
 	treaties := issuersTreaties(t)
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seedCount(); seed++ {
 		w := &world{Rand: rand.New(rand.NewPCG(seed, 12)), seed: seed, thing: "road/1", networks: []string{"norvale", "tessaly", "ulmark"}}
 		w.attribute = pick(w, "status", "water_depth_cm", "load_limit_t")
 		c := &chronicle{merge: &merge{world: w, home: pick(w, w.networks...)}, eras: map[string]record.Era{"norvale": 1, "tessaly": 1, "ulmark": 1}}
@@ -76,7 +76,7 @@ func TestAWarningThatComesAgainIsNoLessCautiousThanARetryOrNews(t *testing.T) {
 func TestARestartedDevicesWarningIsShownAsIfItHadKeptCounting(t *testing.T) {
 	t.Parallel()
 	terms := exampleTreaty(t)
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seedCount(); seed++ {
 		w := &world{Rand: rand.New(rand.NewPCG(seed, 14)), seed: seed, thing: "road/1", networks: []string{"norvale", "tessaly"}}
 		w.attribute = pick(w, "status", "water_depth_cm")
 		c := &chronicle{merge: &merge{world: w, home: pick(w, w.networks...)}, eras: map[string]record.Era{"norvale": 1, "tessaly": 1}}
@@ -115,7 +115,7 @@ func TestARestartedDevicesWarningIsShownAsIfItHadKeptCounting(t *testing.T) {
 func TestARetryInANewEraTakesNothingAway(t *testing.T) {
 	t.Parallel()
 	terms := exampleTreaty(t)
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seedCount(); seed++ {
 		w := &world{Rand: rand.New(rand.NewPCG(seed, 15)), seed: seed, thing: "bridge/1", networks: []string{"norvale", "tessaly"}}
 		w.attribute = pick(w, "status", "load_limit_t", "water_depth_cm")
 		c := &chronicle{merge: &merge{world: w, home: pick(w, w.networks...)}, eras: map[string]record.Era{"norvale": 1, "tessaly": 1}}
@@ -154,7 +154,7 @@ func TestARetryInANewEraTakesNothingAway(t *testing.T) {
 func TestARetriedNumberDisplacesNoWarierOne(t *testing.T) {
 	t.Parallel()
 	terms := exampleTreaty(t)
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seedCount(); seed++ {
 		w := &world{Rand: rand.New(rand.NewPCG(seed, 16)), seed: seed, thing: "bridge/1", networks: []string{"norvale", "tessaly"}}
 		w.attribute = pick(w, "load_limit_t", "water_depth_cm")
 		c := &chronicle{merge: &merge{world: w, home: pick(w, w.networks...)}, eras: map[string]record.Era{"norvale": 1, "tessaly": 1}}

@@ -48,7 +48,7 @@ func (h *evaluation) findUncovered(covers func(int32) bool) {
 	if covers != nil {
 		h.clearFloors()
 		for i, cell := range h.live {
-			if e := &h.entries[i]; e.kind == report && h.standings[i]&isBarred == 0 && h.isCredible(h.standings[i].class(), e.confidence) && covers(int32(i)) {
+			if e := &h.entries[i]; e.kind == report && !e.suspect && h.standings[i]&isBarred == 0 && h.isCredible(h.standings[i].class(), e.confidence) && covers(int32(i)) {
 				h.floors[cell] = max(h.floors[cell], e.earliest)
 			}
 		}
@@ -90,7 +90,7 @@ func (h *evaluation) cover(cells []int32) {
 		cell := above&^(above>>63)*eras + int(e.era)
 		cells[i] = int32(cell)
 		// Whether it covers is as good as random, so this takes no branch.
-		spurned := above | (int(e.confidence) - h.sure) | int(int32(s)) | -int(e.kind^report)
+		spurned := above | (int(e.confidence) - h.sure) | int(int32(s)) | -int(e.kind^report) | -count(e.suspect)
 		floors[cell] = max(floors[cell], either(spurned < 0, noEarliest, e.earliest))
 	}
 }

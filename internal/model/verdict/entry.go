@@ -25,6 +25,7 @@ type entry struct {
 	widened  bool  // it may be a retry, and so older than its stamp says, or may be new
 	lapsed   bool  // it skips steps 1 to 3, and is a marker if it is an entry
 	anyValue bool  // it is a marker of the values that are not remembered
+	suspect  bool  // it is a report that a lapsed one may have replaced
 
 	lag         lag
 	from        int32 // if it is widened, what stands for its stamp's Earliest; for a marker of reports, its Latest
@@ -103,6 +104,7 @@ func (era *era) read(claims []Claim, standings []standing, entries []entry, inpu
 func (j *Judge) findEntries() {
 	j.dropLapsed()
 	j.takeWitnesses()
+	j.findSuspects()
 }
 
 // takeWitnesses is steps 1 to 3.

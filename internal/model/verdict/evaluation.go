@@ -232,7 +232,7 @@ func (h *evaluation) hearReports(v *Verdict, lends loan) {
 func (h *evaluation) forget() {
 	for _, i := range h.live {
 		in := &h.inputs[i]
-		in.Role, in.Class, in.Weight = RoleSetAside, h.standings[i].class(), 0
+		in.Role, in.Class, in.Weight, in.Flags = RoleSetAside, h.standings[i].class(), 0, 0
 	}
 }
 

@@ -18,7 +18,7 @@ func (j *Judge) DecideWithCold(p *Policy, thing, attribute string, claims []Clai
 // DecideWithoutLapsing is Decide with no step 0.
 func (j *Judge) DecideWithoutLapsing(p *Policy, thing, attribute string, claims []Claim, idOf func(i int) record.ID) Verdict {
 	j.begin(p, thing, attribute, claims, idOf)
-	j.fates = nil
+	j.fates, j.markers = nil, nil
 	j.takeWitnesses()
 	j.findLive()
 	return j.decideLive()

@@ -237,7 +237,7 @@ func TestAnOldMessageThatIsToldLastLiftsNothingInSilence(t *testing.T) {
 
 func checkChronicles(t *testing.T, goOn func(*chronicle)) {
 	treaties, judged, queued := issuersTreaties(t), map[string]int{}, map[string]int{}
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seedCount(); seed++ {
 		c := newChronicle(seed, treaties, false)
 		goOn(c)
 		c.cutOff()

@@ -20,8 +20,9 @@ type Judge struct {
 	now, then evaluation // under the treaty in force, and under an earlier one
 	inputs    []Input    // by claim; those of now
 
-	lapser Lapser
-	fates  []Fate // or nil, if no claim is old enough to lapse
+	lapser  Lapser
+	fates   []Fate  // or nil, if no claim is old enough to lapse
+	markers []int32 // of reports
 
 	// For steps 1 to 3.
 	rule       *treaty.Rule
@@ -94,7 +95,9 @@ func (j *Judge) findLive() {
 			j.entries[i].lasts = true
 		}
 	}
-	j.now.findLive()
+	if j.now.findLive(); j.anySuspectLives() {
+		j.keepMarkersLive()
+	}
 }
 
 // decideLive is steps 4 to 10.
@@ -102,6 +105,9 @@ func (j *Judge) decideLive() Verdict {
 	v := Verdict{Inputs: j.inputs}
 	j.now.evaluate(&v)
 	v.Due = expiry{&j.now}.due(&v)
+	if j.anySuspectLives() {
+		j.doubtSuspects()
+	}
 	for _, t := range j.policy.past {
 		if j.then.begin(&j.fact, t); j.then.anyWarns() {
 			j.evaluateAgain(false)

@@ -28,6 +28,7 @@ type longStory struct {
 	records []record.Record
 	long    bool // some texts are too long to be remembered
 	linked  bool // see under
+	crowded bool // handOver has told it
 }
 
 func (s *longStory) era(network string) timeline.EraKey {
@@ -99,6 +100,43 @@ func (s *longStory) tell() {
 	s.meet()
 }
 
+// handOver tells of a few sources that answer each other and themselves, at any level, and then of a crowd that follows for months.
+// So a report often lapses before one that it has replaced: of another level, of an old import, or with a later end.
+func (s *longStory) handOver() {
+	s.crowded = true
+	few, first, grades := 2+s.IntN(2), 3+s.IntN(6), []int{s.IntN(4), s.IntN(5)}
+	for n := range first + 6 + s.IntN(16) {
+		source, grade, step := s.IntN(few), pick(s.world, 3, 4, s.IntN(5)), pick[int32](s.world, 2400, ticksPerDay, ticksPerDay)
+		if n >= first-2 {
+			grade = grades[0]
+		}
+		if n >= first && s.IntN(20) > 0 {
+			source, grade, step = few+s.IntN(5), grades[count(s.IntN(12) == 0)], pick[int32](s.world, 4, 20, 40)*ticksPerDay
+		}
+		s.now += s.Int32N(step)
+		network := s.networks[count(s.IntN(10) == 0)]
+		if s.seed%4 == 0 && s.IntN(6) == 0 {
+			s.restart(network, pick(s.world, 0, 0, time.Duration(s.IntN(100)-50)*24*time.Hour))
+			s.now += s.Int32N(ticksPerDay)
+		}
+		s.meet()
+		at, boot := s.now-s.zeros[network], pick(s.world, "b0", "b0", "b1")
+		r := record.Record{Thing: s.thing, Attribute: s.attribute, Seq: uint64(n), Value: s.value(), ObservedAt: record.NoReading, Confidence: pick[uint8](s.world, 0, 0, 0, 0, 0, 70, 30),
+			Stamp: record.Stamp{Era: s.eras[network], Earliest: at - 4, Latest: at}}
+		switch s.IntN(24) {
+		case 0, 1:
+			r.Stamp.Earliest = record.NoEarliest
+		case 2, 3:
+			r.Stamp.Latest += s.Int32N(60 * ticksPerDay)
+		case 4:
+			boot = record.ImportBoot + "list"
+		}
+		r.Teller = record.Intern(network, fmt.Sprint("s", source), boot, "test", treaty.ExampleLevel(network, grade))
+		s.retell(&r, count(s.seed%5 == 0), 0)
+		s.records = append(s.records, r)
+	}
+}
+
 // retell may make a record a repeat, a telling, a ruling or a retry.
 func (s *longStory) retell(r *record.Record, share, series int) {
 	switch d, n := s.IntN(20), len(s.records); {
@@ -143,6 +181,11 @@ func eachLongStory(t *testing.T, count uint64, property func(s *longStory) error
 	if testing.Short() {
 		count /= 16
 	}
+	tellEach(t, count, treaties, (*longStory).tell, property)
+	tellEach(t, count, treaties, (*longStory).handOver, property)
+}
+
+func tellEach(t *testing.T, count uint64, treaties []*treaty.Treaty, tell func(*longStory), property func(s *longStory) error) {
 	judge, marked := new(verdict.Judge), uint64(0)
 	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		w := &world{Rand: rand.New(rand.NewPCG(seed, 19)), reused: judge, seed: seed, networks: networks}
@@ -155,7 +198,7 @@ func eachLongStory(t *testing.T, count uint64, property func(s *longStory) error
 			b.Earlier = append(b.Earlier, pick(w, treaties...))
 		}
 		w.policy = verdict.NewPolicy(b)
-		s.tell()
+		tell(s)
 		w.policy = w.with(func(b *verdict.Basis) {
 			for range pick(w, 0, 0, 1, 4) {
 				b.Revoked = append(b.Revoked, verdict.Source{Network: networks[0], Name: fmt.Sprint("s", w.IntN(6))})
@@ -204,6 +247,25 @@ func (s *longStory) laxer(is, was record.Value) bool {
 	return a.Compare(&b) < 0 && (b.Sense != treaty.NoValue || a.Sense.Warns() || rule.Restricts(&a))
 }
 
+// lastWords leaves out the reports that their own witness's later word has ended: those that a verdict has as replaced,
+// which a report that has lapsed could have made stand again, and those that end four weeks before another does.
+func (s *longStory) lastWords(v verdict.Verdict) (left []record.Record) {
+	replaced := map[record.ID]bool{} // with their copies
+	for i := range s.records {
+		replaced[s.records[i].ID()] = replaced[s.records[i].ID()] || v.Inputs[i].Role == verdict.RoleReplaced
+	}
+	for _, x := range s.records {
+		if lineage(&x) != verdict.FirstHand || !some(s.records, func(y *record.Record) bool {
+			return lineage(y) == verdict.FirstHand && y.Teller.Witness == x.Teller.Witness && s.under(y) == s.under(&x) && y.Seq > x.Seq &&
+				(replaced[x.ID()] || y.Teller.Level == x.Teller.Level && y.Stamp.Era >= x.Stamp.Era &&
+					y.Stamp.Era.LabelMS(y.Stamp.Latest)-x.Stamp.Era.LabelMS(x.Stamp.Latest) > 28*24*3_600_000)
+		}) {
+			left = append(left, x)
+		}
+	}
+	return left
+}
+
 func TestNoFactIsLessCautiousForLapsingAndInNoQueue(t *testing.T) {
 	eachLongStory(t, *seeds*5/2, func(s *longStory) error {
 		s.linked = s.seed%4 == 1 && !some(s.records, func(r *record.Record) bool { return lineage(r) == verdict.Ruling }) // those name what one id showed
@@ -219,7 +281,7 @@ func TestNoFactIsLessCautiousForLapsingAndInNoQueue(t *testing.T) {
 					y.Stamp.Era.LabelMS(y.Stamp.Earliest)-x.Stamp.Era.LabelMS(x.Stamp.Latest) > 28*24*3_600_000
 			})
 		})
-		if s.laxer(got.Value, s.withoutLapsing(standing).Value) {
+		if s.laxer(got.Value, s.withoutLapsing(standing).Value) && (!s.crowded || s.laxer(got.Value, s.withoutLapsing(s.lastWords(got)).Value)) {
 			var roles []string
 			for i, in := range want.Inputs {
 				if in != got.Inputs[i] && (in.Role.Counted() || in.Flags != 0 || got.Inputs[i].Role.Counted() || got.Inputs[i].Flags != 0) {

@@ -7,7 +7,7 @@ import (
 )
 
 // A claim is *ripe* if a claim of its network follows it by enough that it could lapse. A ripe claim is never skippable, nor is one
-// that is tied to it, or that shows what lapses. A condition holds only until more claims ripen.
+// that is tied to it or to a marker, whose place an older claim may take, or that shows what lapses. A condition holds only until more claims ripen.
 
 // Weeks bound a network's claims, for a condition.
 type Weeks struct {
@@ -40,7 +40,7 @@ func (j *Judge) inDoubt(claims []Claim) []bool {
 	last, doubted, ties := lastWeeks(claims), make([]bool, len(claims)), map[Tie]bool{}
 	for i := range claims {
 		c := &claims[i]
-		if doubted[i] = j.fates[i]&Needed != 0; j.fates[i]&Lapsed == 0 && isRipe(c, last) {
+		if doubted[i] = j.fates[i]&Needed != 0; j.fates[i]&isMarker != 0 || j.fates[i]&Lapsed == 0 && isRipe(c, last) {
 			doubted[i] = true
 			for _, tie := range TiesOf(c).Has {
 				ties[tie] = tie != 0 && tie != retoldBy(c.Teller.Network)

@@ -18,7 +18,7 @@ import (
 func TestALostDateOrdersNoReportThatHasATrueOne(t *testing.T) {
 	t.Parallel()
 	const day = 24 * time.Hour
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seedCount(); seed++ {
 		w := &world{Rand: rand.New(rand.NewPCG(seed, 13)), seed: seed, thing: "road/1", attribute: "status"}
 		w.policy = verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: timeline.NewOrder(timeline.Evidence{})})
 		n, off := pick(w, 2, 2, 3, 5, 24), pick(w, -27*365*day, -3*365*day, -20*day, 40*365*day)

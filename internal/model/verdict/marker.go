@@ -194,14 +194,27 @@ func (h markerRule) isEnded(marker int32, s *history) bool {
 }
 
 // doubtDisordered queues a fact for each bulletin of a disordered series that is more cautious than its value. What has lapsed might have kept it in sight.
+// While a marker of tellings may count, that goes for every telling and counted claim.
 func (h markerRule) doubtDisordered() {
-	for _, i := range h.tellings {
-		if n := &h.notes[i]; n.disordered && !h.entries[i].lapsed && !h.rule.Descriptive {
+	if h.rule.Descriptive {
+		return
+	}
+	list, all := h.tellings, h.doubtsATelling()
+	if all {
+		list = slices.Concat(list, h.counted)
+	}
+	for _, i := range list {
+		if n := &h.notes[i]; (all && h.inputs[i].Role != RoleRetelling || n.disordered) && !h.entries[i].lapsed {
 			if h.flagUnanswered(i); !n.named && h.values[i].Compare(&h.shown) < 0 && !h.agrees(i, &h.shown) {
 				h.reasons, h.danger = h.reasons|ReasonLapsed, h.danger || h.values[i].Sense == treaty.Hazard
 			}
 		}
 	}
+}
+
+// doubtsATelling reports whether a marker of tellings is still in doubt.
+func (h markerRule) doubtsATelling() bool {
+	return slices.ContainsFunc(h.others, func(i int32) bool { return h.notes[i].reason == ReasonLapsed && h.claims[i].Lineage == Bulletin })
 }
 
 // mayCount reports whether one of the claims that a marker stands for could still count or hold.
@@ -219,7 +232,7 @@ func (h markerRule) mayCount(i int32) bool {
 		})
 	case !h.fresh(i):
 		return false
-	case n.credible && !h.answeredByAnyClass(n), h.standings[i]&isUnmapped != 0:
+	case n.credible && !h.answeredByAnyClass(n), h.standings[i]&isUnmapped != 0, len(h.rulings) > 0: // it needs no weight to reopen a ruling
 		return true
 	}
 	weight := h.terms.Classes[n.voice].Weight * 100 * pointsPerPercent

@@ -32,7 +32,7 @@ func TestAClosureThatIsSaidAnewSoonAfterARulingReopensIt(t *testing.T) {
 func TestARulingSettlesAClosureThatCameAgainOnlyIfItWasMadeSince(t *testing.T) {
 	t.Parallel()
 	terms := exampleTreaty(t)
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seedCount(); seed++ {
 		w := &world{Rand: rand.New(rand.NewPCG(seed, 17)), seed: seed, thing: "bridge/1", attribute: "status", networks: []string{"norvale", "tessaly"}}
 		c := &chronicle{merge: &merge{world: w, home: pick(w, w.networks...)}, eras: map[string]record.Era{"norvale": 1, "tessaly": 1}}
 		say := func(network, source, value string, at int32) record.Record {
@@ -61,7 +61,7 @@ func TestARulingSettlesAClosureThatCameAgainOnlyIfItWasMadeSince(t *testing.T) {
 func TestAGraverReportThatMayFollowAHigherNumberIsHeard(t *testing.T) {
 	t.Parallel()
 	terms := exampleTreaty(t)
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seedCount(); seed++ {
 		w := &world{Rand: rand.New(rand.NewPCG(seed, 18)), seed: seed, policy: verdict.NewPolicy(verdict.Basis{Treaty: terms, Order: timeline.NewOrder(timeline.Evidence{})})}
 		open := openRoad("sensor", 900, record.Stamp{Era: datedEra, Earliest: 104, Latest: 108 + w.Int32N(80)})
 		before := w.Int32N(20)

@@ -207,7 +207,7 @@ func (h *evaluation) overruled(i int32, namers []int32, spent map[int32]bool) bo
 // markNamed notes the live entries that the rulings which settle the fact have weighed.
 func (h *evaluation) markNamed(rulings []int32) {
 	asked := h.others // unless another treaty is heard, nothing asks about the rest
-	if len(h.policy.past) > 0 || slices.ContainsFunc(h.tellings, func(i int32) bool { return h.notes[i].disordered }) {
+	if len(h.policy.past) > 0 || slices.ContainsFunc(h.tellings, func(i int32) bool { return h.notes[i].disordered }) || (markerRule{h}).doubtsATelling() {
 		asked = h.live
 	}
 	byID := h.byID(asked)

@@ -20,7 +20,7 @@ import (
 // Its role does not depend on the crossings, unless it is Straddling.
 
 // SkipVersion rises with any change to ties, or to what is skippable and what that needs.
-const SkipVersion = 5
+const SkipVersion = 6
 
 // A SkipCondition is how new a fact's credible reports need to be, for some claims to stay skippable.
 type SkipCondition []Need
@@ -196,7 +196,7 @@ func (h skipFinder) cellOf(i int) int {
 func (h skipFinder) newest() []int64 {
 	newest := h.emptyCondition()
 	for i := range h.entries {
-		if e, s := &h.entries[i], h.standings[i]; e.kind == report && s&(isUnmapped|isOverdrawn) == 0 && h.isCredible(s.class(), e.confidence) &&
+		if e, s := &h.entries[i], h.standings[i]; e.kind == report && !e.suspect && s&(isUnmapped|isOverdrawn) == 0 && h.isCredible(s.class(), e.confidence) &&
 			(!h.listed || h.hasListedValue(int32(i))) {
 			newest[h.cellOf(i)] = max(newest[h.cellOf(i)], e.earliest)
 		}

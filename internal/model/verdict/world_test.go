@@ -55,6 +55,14 @@ var amendments = [][]string{
 	{"together = true", "", `by = ["norvale"]`, `by = ["tessaly"]`, "credible_confidence = 50", "credible_confidence = 80"},
 }
 
+// seedCount returns how many random facts a property is given.
+func seedCount() uint64 {
+	if testing.Short() {
+		return *seeds / 16
+	}
+	return *seeds
+}
+
 // eachWorld runs a property on many seeds. A failure names its seed, and shows the fact.
 func eachWorld(t *testing.T, property func(w *world, records []record.Record) error) {
 	var treaties []*treaty.Treaty
@@ -65,10 +73,7 @@ func eachWorld(t *testing.T, property func(w *world, records []record.Record) er
 }
 
 func eachWorldOf(t *testing.T, networks []string, treaties []*treaty.Treaty, property func(w *world, records []record.Record) error) {
-	count, judge := *seeds, new(verdict.Judge)
-	if testing.Short() {
-		count /= 16
-	}
+	count, judge := seedCount(), new(verdict.Judge)
 	for seed := *firstSeed; seed < *firstSeed+count; seed += 2 {
 		w := newWorld(judge, seed&^1, networks, treaties)
 		if w.lists, w.bases, w.doubts = true, true, seed%3 == 0; seed%5 < 2 {

@@ -99,6 +99,14 @@ func (b *Budget) Scale(bytes int64) int64 {
 	return bytes * b.limit / roomy
 }
 
+// Plenty returns how many times its usual size a cache may have, from 1 to 4.
+func (b *Budget) Plenty() int {
+	if b == nil {
+		return 1
+	}
+	return int(min(max(b.limit/roomy, 1), 4))
+}
+
 // Trim is Scale for a size that half the memory can afford whole.
 func (b *Budget) Trim(size int64) int64 { return min(size, b.Scale(2*size)) }
 

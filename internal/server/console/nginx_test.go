@@ -23,7 +23,7 @@ import (
 	"example.org/entente/internal/testkit/lab/ports"
 )
 
-// An nginx runs the configuration of docs/reference/proxies.md, under an agency's own certificate.
+// An nginx runs the configuration of docs/deployment.md, under an agency's own certificate.
 type nginx struct {
 	t                     *testing.T
 	dir, address, url, ca string
@@ -40,7 +40,7 @@ func nginxTrusting(t *testing.T, authority []byte, stores ...string) *nginx {
 	labtest.Need(t, nginxProgram, "-v")
 	n := &nginx{t: t, dir: t.TempDir(), address: ports.Address(labtest.Ports(t, 1))}
 	n.url, n.ca = "https://"+n.address+"/entente", n.dir+"/ca.pem"
-	guide, errGuide := os.ReadFile("../../../docs/reference/proxies.md")
+	guide, errGuide := os.ReadFile("../../../docs/deployment.md")
 	ca, errCA := trust.NewCA("agency")
 	ca, errFor := ca.For([]string{"127.0.0.1"})
 	own, errOwn := ca.Issue("127.0.0.1")

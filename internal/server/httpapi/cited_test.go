@@ -8,7 +8,6 @@ import (
 
 	"example.org/entente/client"
 	"example.org/entente/internal/format/intake"
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/lab/labtest"
 )
 
@@ -57,7 +56,7 @@ func TestAWithdrawalKeptAtHomeCanMarkAnotherFactByItsPlace(t *testing.T) {
 	}
 }
 
-func TestAHomeOnlyReportWhoseRepeatCameFirstIsWarnedOfThat(t *testing.T) {
+func TestAHomeOnlyReportRecallsItsRepeatThatCameFirst(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, labtest.Start(t, 1, 1, "norvale"), 4, "desk")
 	saved := f.save("desk", client.Batch{Header: client.Header{Boot: "b"}, Observations: []client.Observation{
@@ -69,19 +68,20 @@ func TestAHomeOnlyReportWhoseRepeatCameFirstIsWarnedOfThat(t *testing.T) {
 		{Seq: 3, Thing: "refuge/2", Attribute: "status", Value: client.Text("open"), HomeOnly: true},
 	}})
 	for i, result := range secrets {
-		if slices.Contains(result.Warnings, intake.AlreadyShared) != (i == 0) {
+		if slices.Contains(result.Warnings, intake.AlreadyShared) {
 			t.Errorf("report %d has the warnings %q", i+1, result.Warnings)
 		}
 	}
-	crosses := false
+	var lanes []bool
 	must(t, f.Operator("norvale").Observations(t.Context(), func(o *client.Saved) error {
-		crosses = crosses || o.ID == saved[0].ID && !o.HomeOnly
+		if o.Repeats != nil {
+			lanes = append(lanes, o.HomeOnly && o.ID != saved[0].ID)
+		}
 		return nil
 	}))
-	if !crosses {
-		t.Errorf("the repeat %v was kept at home, though nothing was secret when it came", saved[0].ID)
+	if len(saved[0].Warnings) > 0 || !slices.Equal(lanes, []bool{true}) {
+		t.Errorf("the repeat had the warnings %q, and its records are home-only: %v", saved[0].Warnings, lanes)
 	}
-	knownissue.Shows(t, "early-repeat-crosses-after-its-original", crosses, "the repeat %v is shareable: %t", saved[0].ID, crosses)
 }
 
 func TestAnAllClearThatItsHomeOnlyWithdrawalOvertookStaysHome(t *testing.T) {

@@ -54,9 +54,9 @@ const (
 // connectionSize is about what an idle one takes, in buffers and stack.
 const connectionSize = 32 << 10
 
-// newConnections leaves half of a process's files, or 8,192 if that is fewer, to its disk and its peers. It takes a sixth of its memory.
+// newConnections leaves half of a process's files to its disk and its peers. It takes a sixth of its memory.
 func newConnections(files int, b *budget.Budget) *connections {
-	most := min(int64(files-min(files/2, 8192)), b.Limit()/6/connectionSize)
+	most := min(int64(files-files/2), b.Limit()/6/connectionSize)
 	return &connections{most: int(most), open: map[net.Conn]*connection{}, requests: map[string]*fifo.List{}, many: map[string]*fifo.List{}}
 }
 

@@ -55,7 +55,7 @@ func (n *Node) openStore(c Config) (err error) {
 		return err
 	}
 	inFolder := slices.Concat(c.Documents, c.Noted, noted)
-	disk := host.Watch(c.Disk)
+	disk := host.Watch(host.Pooled(c.Disk, host.OpenFiles()/4)) // each run of the picture is a file, and there may be tens of thousands
 	routes := route.New(c.Transport, c.Log)
 	if n.Board, err = gossip.Open(gossip.Config{
 		Identity: c.Identity, Documents: inFolder, Disk: disk,

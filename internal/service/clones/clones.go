@@ -4,9 +4,11 @@
 // therefore say which number it follows on its fact. If its device has a higher one there that the batch lacks, it is not
 // saved, and its sender takes another name as a witness. The boots of one device are related by their names. A restored disk
 // has forgotten reports too, so one of another boot is passed over, unless either is a warning or a restriction.
+// Its sender's numbers may then cover a report that it never knew of. So a warning is also refused beside a later report of another boot.
 //
-// Two such reports may be on their way at once. So the look goes to a majority of the fact's replicas, and each writes down
+// Two such reports may be on their way at once. So the look goes to a majority of the fact's replicas, and each remembers
 // what it has let through, until it has seen it saved. Two majorities overlap, and the later look sees the earlier.
+// That memory is as safe as a saved record: it is synced, and a replica that is new or has restarted takes it from its peers.
 package clones
 
 import (
@@ -19,11 +21,13 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/store"
@@ -42,11 +46,23 @@ type Report struct {
 // A Guard checks reports through one store.
 type Guard struct {
 	store   *store.Store
-	pending pending
+	pending *pending
 }
 
-// New returns a store's guard. Every store of the network must have had its own guard's Register called.
-func New(s *store.Store) *Guard { return &Guard{store: s, pending: pending{disk: s.Disk}} }
+// New gives a store its guard, before the store runs. Every store of the network must have had its own guard's Register called.
+func New(s *store.Store) *Guard {
+	g := &Guard{store: s}
+	g.pending, s.Looks = openPending(s.Disk, g.isSaved, g.isLater), g
+	return g
+}
+
+// Pending implements store.Looks.
+func (g *Guard) Pending(parts []record.Partition) []byte {
+	return framesOf(g.pending.where(func(r *run) bool { return slices.Contains(parts, r.partition()) }))
+}
+
+// Adopt implements store.Looks.
+func (g *Guard) Adopt(pending []byte) error { return g.pending.adopt(readFrames(pending)) }
 
 // Register adds the guard's queries to a store's home calls.
 func (g *Guard) Register(home *http.ServeMux) {
@@ -78,6 +94,7 @@ type mark struct {
 	Seq, Digest uint64
 	Life        string
 	Cautions    bool // it is a warning or a restriction
+	Stamp       record.Stamp
 }
 
 func bySeq(a, b mark) int { return cmp.Compare(a.Seq, b.Seq) }
@@ -86,7 +103,7 @@ func markOf(c *verdict.Claim, rule *treaty.Rule) mark {
 	digest := fnv.New64a()
 	fmt.Fprintf(digest, "%q %d %d %q %d %d", c.Teller.Boot, c.Reading, c.Value.Kind, c.Value.Text, c.Value.Mant, c.Value.Exp)
 	read := rule.Read(c.Value)
-	return mark{Seq: c.Seq, Digest: digest.Sum64(), Life: lifeOf(c.Teller.Boot), Cautions: read.Sense.Warns() || rule.Restricts(&read)}
+	return mark{Seq: c.Seq, Digest: digest.Sum64(), Life: lifeOf(c.Teller.Boot), Cautions: read.Sense.Warns() || rule.Restricts(&read), Stamp: c.Stamp}
 }
 
 // A run is the reports that a batch has of one stream.
@@ -96,7 +113,11 @@ type run struct {
 	Index                  int // among the batch's
 	Follows                uint64
 	Marks                  []mark // in order
+
+	since time.Time // it has been pending in this process
 }
+
+func (r *run) partition() record.Partition { return record.PartitionOf(r.Stream.Key.Thing) }
 
 // last returns the mark of the run's last report, which cautions if any does.
 func (r *run) last() mark {
@@ -106,8 +127,10 @@ func (r *run) last() mark {
 }
 
 // refusal returns why the run cannot be saved beside a report of its stream, or "".
-func (r *run) refusal(other mark) string {
+func (r *run) refusal(other mark, isLater func(y, x record.Stamp) bool) string {
 	switch i, numbered := slices.BinarySearchFunc(r.Marks, other, bySeq); {
+	case other.Life != lifeOf(r.Boot) && slices.ContainsFunc(r.Marks, func(m mark) bool { return m.Cautions && isLater(other.Stamp, m.Stamp) }):
+		return intake.Cloned
 	case other.Seq <= r.Follows || numbered && r.Marks[i].Digest == other.Digest:
 		return ""
 	case other.Life != lifeOf(r.Boot) && !other.Cautions && !r.last().Cautions:
@@ -116,6 +139,19 @@ func (r *run) refusal(other mark) string {
 		return intake.Cloned
 	}
 	return intake.Unfollowed(other.Seq)
+}
+
+// isLater reports whether one of the network's stamps is provably later than another, or may prove so once their eras are related.
+func (g *Guard) isLater(y, x record.Stamp) bool {
+	if !y.Bounded() {
+		return false
+	}
+	const tick = int64(record.Tick / time.Millisecond)
+	key := func(era record.Era) timeline.EraKey {
+		return timeline.EraKey{Network: g.store.Identity.Network, Era: era}
+	}
+	floor, related := g.store.Keeper.Order().Floor(key(y.Era), int64(y.Earliest)*tick, key(x.Era))
+	return related && floor > int64(x.Latest)*tick || !related && y.Era > x.Era
 }
 
 type runs map[record.Partition][]*run
@@ -146,12 +182,10 @@ func (g *Guard) Check(ctx context.Context, reports []Report) {
 	for _, r := range byStream {
 		slices.SortFunc(r.Marks, bySeq)
 	}
-	replies, err := g.look().AskMajority(ctx, g.store, slices.Sorted(maps.Keys(asked)), asked)
-	answered := map[record.Partition]int{}
+	replies, short, err := g.look().Ask(ctx, g.store, slices.Sorted(maps.Keys(asked)), asked)
 	var refused []*Report
 	for _, reply := range replies {
-		for p, refusals := range reply {
-			answered[p]++
+		for _, refusals := range reply {
 			for index, why := range refusals {
 				for _, report := range members[index] {
 					if report.Refusal == "" {
@@ -162,8 +196,8 @@ func (g *Guard) Check(ctx context.Context, reports []Report) {
 			}
 		}
 	}
-	for i := 0; i < len(reports) && err != nil; i++ {
-		if p := record.PartitionOf(reports[i].Thing); 2*answered[p] <= len(g.store.Board.State().Map(g.store.Identity.Network).Replicas(p)) {
+	for i := range reports {
+		if slices.Contains(short, record.PartitionOf(reports[i].Thing)) {
 			reports[i].Unchecked = err
 		}
 	}
@@ -196,22 +230,15 @@ func noteOf(r *record.Record) record.Record {
 	}
 }
 
-func (g *Guard) look() store.Query[runs, findings] {
-	return store.Query[runs, findings]{Name: "clones/look", Run: func(_ context.Context, shards []store.Shard, asked runs) (findings, error) {
-		found, policy := findings{}, g.store.Policy()
-		var passed []*run
-		refuse := func(r *run, why string) { found[record.PartitionOf(r.Stream.Key.Thing)][r.Index] = why }
+func (g *Guard) look() store.MajorityQuery[runs, findings] {
+	return store.MajorityQuery[runs, findings]{Name: "clones/look", Run: func(_ context.Context, shards []store.Shard, asked runs) (findings, error) {
+		found, held, policy := findings{}, map[record.Partition]store.Shard{}, g.store.Policy()
+		var all []*run
 		for _, shard := range shards {
-			found[shard.Partition] = map[int]string{}
-			for _, r := range asked[shard.Partition] {
-				if why := g.savedBeside(shard, r, policy); why != "" {
-					refuse(r, why)
-				} else {
-					passed = append(passed, r)
-				}
-			}
+			found[shard.Partition], held[shard.Partition], all = map[int]string{}, shard, append(all, asked[shard.Partition]...)
 		}
-		return found, g.pending.admit(passed, refuse, g.isSaved)
+		savedBeside := func(r *run) string { return g.savedBeside(held[r.partition()], r, policy) }
+		return found, g.pending.admit(all, savedBeside, func(r *run, why string) { found[r.partition()][r.Index] = why })
 	}}
 }
 
@@ -220,9 +247,7 @@ func (g *Guard) saved(shard store.Shard, r *run) iter.Seq[*verdict.Claim] {
 	teller := record.Intern(g.store.Identity.Network, r.Stream.Source, r.Boot, r.Authority, r.Level)
 	return func(yield func(*verdict.Claim) bool) {
 		for c := range shard.Picture.Witnessed(r.Stream.Key, teller) {
-			// A device ends a word of an earlier boot with such a withdrawal, under the very next number.
-			tidies := c.Value.Kind == record.Withdrawn && c.Reading == record.NoReading
-			if c.Lineage == verdict.FirstHand && !tidies && deviceOf(c.Teller.Boot) == r.Stream.Device && !yield(c) {
+			if c.Lineage == verdict.FirstHand && deviceOf(c.Teller.Boot) == r.Stream.Device && !yield(c) {
 				return
 			}
 		}
@@ -232,22 +257,23 @@ func (g *Guard) saved(shard store.Shard, r *run) iter.Seq[*verdict.Claim] {
 // savedBeside returns the refusal that a saved report gives a run, or "".
 func (g *Guard) savedBeside(shard store.Shard, r *run, policy *verdict.Policy) (why string) {
 	for c := range g.saved(shard, r) {
-		if c.Seq > r.Follows && why == "" {
-			why = r.refusal(markOf(c, policy.Rule(r.Stream.Key.Thing, r.Stream.Key.Attribute)))
+		// A device ends a word of an earlier boot with such a withdrawal, under the very next number.
+		tidies := c.Value.Kind == record.Withdrawn && c.Reading == record.NoReading
+		if why == "" && !tidies && (c.Seq > r.Follows || lifeOf(c.Teller.Boot) != lifeOf(r.Boot)) {
+			why = r.refusal(markOf(c, policy.Rule(r.Stream.Key.Thing, r.Stream.Key.Attribute)), g.isLater)
 		}
 	}
 	return why
 }
 
-// isSaved reports whether this store has no more need to remember a run: it holds its last report or a later one, or not its partition.
+// isSaved reports whether this store has no more need to remember a run: it holds its last report or a later one of that boot, or not its partition.
 func (g *Guard) isSaved(r *run) bool {
-	p := record.PartitionOf(r.Stream.Key.Thing)
-	shard, ready := store.HeldShard(g.store, p)
+	shard, ready := store.HeldShard(g.store, r.partition())
 	if !ready {
-		return !slices.Contains(g.store.Board.State().Map(g.store.Identity.Network).Replicas(p), g.store.Identity.Node)
+		return !store.Holds(g.store, r.partition())
 	}
 	for c := range g.saved(shard, r) {
-		if c.Seq >= r.last().Seq {
+		if last := r.last(); c.Seq >= last.Seq && lifeOf(c.Teller.Boot) == last.Life {
 			return true
 		}
 	}

@@ -1,6 +1,7 @@
 package clones_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -21,8 +22,14 @@ func report(boot, thing string, seq uint64, value string) clones.Report {
 
 // look has a store check a machine's first report on a thing, which then stays on its way.
 func look(c *memcluster.Cluster, through int, boot, thing string, seq uint64, value string) clones.Report {
-	reports := []clones.Report{report(boot, thing, seq, value)}
-	clones.New(c.Stores[through].Store).Check(c.Context(), reports)
+	return check(c.Context(), guardOf(c.Stores[through]), report(boot, thing, seq, value))
+}
+
+func guardOf(m *memcluster.Machine) *clones.Guard { return m.Store.Looks.(*clones.Guard) }
+
+func check(ctx context.Context, g *clones.Guard, r clones.Report) clones.Report {
+	reports := []clones.Report{r}
+	g.Check(ctx, reports)
 	return reports[0]
 }
 
@@ -54,6 +61,19 @@ func TestAClosureMeetsAReportThatIsStillOnItsWay(t *testing.T) {
 			}
 			if r := look(c, random.IntN(3), second, thing, 1+random.Uint64N(3), values[1]); r.Refusal == "" {
 				t.Errorf("seed %d: %s, and %s may say %s", seed, story, second, values[1])
+			}
+		}
+	})
+}
+
+func TestAClosureMeetsALaterReportOfAnotherBootThatItsNumbersCover(t *testing.T) {
+	memcluster.Run(t, 3, func(c *memcluster.Cluster) {
+		for i, earliest := range []int32{4, 5} {
+			open, closure := report("b.2", fmt.Sprint("bridge/", i), 5, "open"), report("b", fmt.Sprint("bridge/", i), 8, "closed")
+			open.Stamp.Earliest, open.Stamp.Latest, closure.Follows = earliest, 9, 7
+			check(c.Context(), guardOf(c.Stores[0]), open)
+			if r := check(c.Context(), guardOf(c.Stores[1]), closure); passes(r) != (earliest == closure.Stamp.Latest) {
+				t.Errorf("beside an all-clear from %d on, the closure gets %q, %v", earliest, r.Refusal, r.Unchecked)
 			}
 		}
 	})

@@ -12,7 +12,7 @@
 //     behind a read barrier, and looks in every partition for what they cite. Then save sends them to their writers again.
 //     Those take a last look, and refer back any that a home-only record has overtaken, such as its own retry.
 //  3. releaseWithdrawals looks again at kept withdrawals and warnings, and at the all-clears for which the writer's receipts did not suffice.
-//  4. findExposed tells the sender of a home-only report if it has crossed all the same, and noteEarly sees that an operator hears of it.
+//  4. findExposed recalls what came before a home-only report and speaks of it. It tells the sender if that has crossed already.
 //
 // These hold whatever fails:
 //
@@ -62,7 +62,7 @@ func (s *Service) Register(home *http.ServeMux) {
 	for _, q := range []interface {
 		Register(*store.Store, *http.ServeMux)
 	}{
-		s.reviewQuery(), s.citedQuery(), s.withdrawnQuery(), s.orphanQuery(), s.exposedQuery(), owedQuery, s.filesQuery(), s.pileQuery(), heldBackQuery, releasedQuery, ballotsQuery,
+		s.reviewQuery(), s.citedQuery(), s.withdrawnQuery(), s.orphanQuery(), s.exposedQuery(), s.recallQuery(), earlyQuery, owedQuery, s.filesQuery(), s.pileQuery(), heldBackQuery, releasedQuery, ballotsQuery,
 	} {
 		q.Register(s.store, home)
 	}
@@ -81,7 +81,6 @@ func (s *Service) Write(ctx context.Context, batch []Row) {
 	s.holdOrphans(ctx, rows, orphans)
 	s.releaseWithdrawals(ctx, rows)
 	s.findExposed(ctx, rows)
-	s.noteEarly(ctx, rows)
 }
 
 func (s *Service) saltKey() record.SaltKey { return s.store.Board.State().SaltKey() }
@@ -137,6 +136,7 @@ func (s *Service) save(ctx context.Context, reviewed rows, lastLook bool) (refer
 	return reviewed.where(isReferred)
 }
 
+// send submits rows, each with its early notes. A note that fails does not fail its row, which may be a warning.
 func (s *Service) send(ctx context.Context, all rows) {
 	if slices.ContainsFunc(all, func(row *Row) bool { return row.Err != nil }) {
 		all = all.where(func(*Row) bool { return true })
@@ -145,8 +145,15 @@ func (s *Service) send(ctx context.Context, all rows) {
 	for i, row := range all {
 		sent[i] = &row.Row
 	}
+	for _, row := range all {
+		if row.unseen != nil {
+			sent, row.unseen = append(sent, writes.RowsOf(earlyNotesOf(row))...), nil
+		}
+	}
 	for i, err := range s.store.Submit(ctx, sent) {
-		all[i].Err = err
+		if i < len(all) {
+			all[i].Err = err
+		}
 	}
 }
 

@@ -74,7 +74,7 @@ func (s *Service) sendOwed(ctx context.Context, things []string) (linked []strin
 		return nil, nil
 	}
 	ask := byPartition(things)
-	replies, err := owedQuery.AskMajority(ctx, s.store, slices.Sorted(maps.Keys(ask)), ask)
+	replies, _, err := owedQuery.Ask(ctx, s.store, slices.Sorted(maps.Keys(ask)), ask)
 	var owed []record.Record
 	for _, reply := range replies {
 		linked = append(linked, reply.Linked...)
@@ -103,7 +103,7 @@ type owedReply struct {
 	Linked []string
 }
 
-var owedQuery = store.Query[owedAsk, owedReply]{
+var owedQuery = store.MajorityQuery[owedAsk, owedReply]{
 	Name: "owed",
 	Run: func(_ context.Context, shards []store.Shard, ask owedAsk) (reply owedReply, _ error) {
 		for _, shard := range shards {

@@ -30,7 +30,7 @@ func (s *Service) review(ctx context.Context, batch, some rows) {
 		for _, row := range asked {
 			if d := decided[row]; d != nil {
 				if s.carryOut(d, row); d.Cites != nil {
-					citations = append(citations, citing{row, d.Cites})
+					citations, row.unseen = append(citations, citing{row, d.Cites}), d.Cites
 				}
 				unplaced = unplaced || d.Unplaced
 			}

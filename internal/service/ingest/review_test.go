@@ -60,7 +60,7 @@ func TestATryThatOneReplicaHadWrittenCrossesBesideItsKeptRetry(t *testing.T) {
 		n.Stores[writer].Host.Pause(false)
 		time.Sleep(10 * time.Second)
 		abroad := n.abroad(try[0].Thing)
-		knownissue.Shows(t, "early-repeat-crosses-after-its-original", len(abroad) > 0, "the partner gets %+v", abroad)
+		knownissue.Shows(t, "early-report-is-not-always-recalled", len(abroad) > 0, "the partner gets %+v", abroad)
 		for i, row := range other.FindExposed(n.Context(), rowsOf(try[0], rows[1].Record, rows[0].Record)) {
 			if row.Exposed != (i == 1) {
 				t.Errorf("row %d gets the warning: %t, and the kept try is 1", i, row.Exposed)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.org/entente/internal/cluster/writes"
+	"example.org/entente/internal/model/homeonly"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/store"
@@ -23,7 +24,8 @@ type Row struct {
 	Unplaced bool // its location has been taken off
 	Exposed  bool // it is home-only, and other networks get what it says all the same
 
-	graced bool // it is a warning, and may overload its thing
+	graced bool                // it is a warning, and may overload its thing
+	unseen []homeonly.Citation // what it speaks of, and its review did not find as shareable
 }
 
 // rows are some of a batch's, in its order.

@@ -2,7 +2,6 @@ package linking
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"example.org/entente/internal/cluster/judging"
@@ -68,9 +67,9 @@ func (s *Service) Due() bool {
 	return due
 }
 
-// judgeWhatIsDue is a list of this store's partitions that reads nothing.
+// judgeWhatIsDue is a list of this store's partitions that reads nothing. It gives way to the rounds of readers.
 func (s *Service) judgeWhatIsDue(ctx context.Context) error {
-	if !s.Due() || store.TakesBacklog(s.store) || store.Flooded(s.store) {
+	if len(s.rows.turn) > 0 || !s.Due() || store.TakesBacklog(s.store) || store.Flooded(s.store) {
 		return nil
 	}
 	var held []record.Partition
@@ -90,7 +89,7 @@ func (s *Service) judgeWhatIsDue(ctx context.Context) error {
 	return err
 }
 
-// endAtMerge keeps a list that nobody waits for from being tried again and again in a merge.
+// endAtMerge ends a list that nobody waits for, and its round, when a backlog is about to undo their verdicts.
 func (s *Service) endAtMerge(ctx context.Context, end func()) {
 	for host.Sleep(ctx, 100*time.Millisecond) && !store.TakesBacklog(s.store) {
 		continue
@@ -100,9 +99,6 @@ func (s *Service) endAtMerge(ctx context.Context, end func()) {
 
 // leisureKey marks the context of a list that nobody waits for.
 type leisureKey struct{}
-
-// errMerging ends such a list, whose verdicts a backlog is about to undo.
-var errMerging = errors.New("a merge has begun")
 
 var judgedQuery = store.Query[struct{}, struct{}]{
 	Name: "judged",

@@ -171,22 +171,35 @@ func (c *courier) forget(holder record.Partition, ids []string) {
 
 // follow has each copy that differs from its id's at some version fetched, and asks no partition that it has seen at that.
 func (c *courier) follow(ctx context.Context, r *round, isDue func(p record.Partition, seen uint64) bool) error {
-	const wholeAtOnce = 32 // partitions that name all their ids, as those with no mark do
-	asked, whole := byPartition[labelsAsk]{}, 0
+	// A partition with no mark names all its ids, and after a backlog any names most. Only those at other stores are worth that risk, to save calls.
+	const largeAtOnce = 32
+	asked, large := byPartition[labelsAsk]{}, 0
 	for _, p := range record.AllPartitions() {
 		if s := &c.sources[p]; s.watches.count > 0 && s.mark != unwatched && !r.passesOver(p) && isDue(p, s.version) {
-			if asked[p] = (labelsAsk{c.cargo, s.mark}); s.mark.Life == 0 {
-				whole++
+			if asked[p] = (labelsAsk{c.cargo, s.mark}); s.mark.Life == 0 || r.near[p] {
+				large++
 			}
 		}
-		if whole == wholeAtOnce || p == record.Partitions-1 {
-			if err := c.followSome(ctx, r, asked); err != nil {
+		if isLast := p == record.Partitions-1; large == largeAtOnce || isLast {
+			err := c.followSome(ctx, r, asked)
+			if err == nil && (isLast || c.wanting()*usualBytes >= roomFor(r.memory)) {
+				err = c.fetch(ctx, r)
+			}
+			if err != nil {
 				return err
 			}
-			asked, whole = byPartition[labelsAsk]{}, 0
+			asked, large = byPartition[labelsAsk]{}, 0
 		}
 	}
-	return c.fetch(ctx, r)
+	return nil
+}
+
+// wanting returns how many ids are to be fetched.
+func (c *courier) wanting() (ids int) {
+	for p := range c.sources {
+		ids += len(c.sources[p].wanted)
+	}
+	return ids
 }
 
 func (c *courier) followSome(ctx context.Context, r *round, asked byPartition[labelsAsk]) error {

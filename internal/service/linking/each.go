@@ -36,8 +36,8 @@ func (all byPartition[T]) ShowsHomeOnly() bool {
 	return false
 }
 
-// workers is how many goroutines share one piece of work. Half the cores are left for writes and short reads.
-var workers = sync.OnceValue(func() int { return max(1, runtime.GOMAXPROCS(0)/2) })
+// workers is how many goroutines share one piece of work. A quarter of the cores are left for writes and short reads.
+var workers = sync.OnceValue(func() int { return max(1, 3*runtime.GOMAXPROCS(0)/4) })
 
 // workGroup returns a group that runs no more than that at once.
 func workGroup() *errgroup.Group {

@@ -15,6 +15,9 @@ import (
 // delivery gives every partition a run, so a larger one leaves fewer to join.
 func roomFor(memory int64) int { return int(min(max(memory/16, 16<<20), 256<<20)) }
 
+// usualBytes is about the size of a copy.
+const usualBytes = 512
+
 // A delivery is what has been fetched from each source. Those are the first of the ids that it wants.
 type delivery struct {
 	batches [record.Partitions][]*picture.PackedBatch
@@ -24,7 +27,7 @@ type delivery struct {
 
 // fetch gives each partition the copies that it lacks, or has out of date. What it has delivered by the time that it fails stays so.
 func (c *courier) fetch(ctx context.Context, r *round) error {
-	if !slices.ContainsFunc(c.sources[:], func(s source) bool { return len(s.wanted) > 0 }) {
+	if c.wanting() == 0 {
 		return nil
 	}
 	_ = inTeam(func(_ int, p record.Partition) error {
@@ -34,7 +37,7 @@ func (c *courier) fetch(ctx context.Context, r *round) error {
 		return nil
 	})
 	for d, room := new(delivery), roomFor(r.memory); ; {
-		asked := c.nextAsk(ctx, r, d, room)
+		asked := c.nextAsk(r, d, room)
 		if len(asked) == 0 || d.bytes >= room {
 			if err := c.deliver(d); err != nil || len(asked) == 0 {
 				return err
@@ -70,12 +73,12 @@ func (s *source) fetchedAt(at picture.Watermark, version uint64) {
 }
 
 // nextAsk returns one round of calls. It takes whole sources where it can, since each call goes through most of a source's pages.
-func (c *courier) nextAsk(ctx context.Context, r *round, d *delivery, room int) byPartition[packAsk] {
-	const usualBytes, farIDs = 512, roundIDs / 4
+func (c *courier) nextAsk(r *round, d *delivery, room int) byPartition[packAsk] {
+	const farIDs = roundIDs / 4
 	asked, near, far := byPartition[packAsk]{}, room/usualBytes, farIDs
 	for _, p := range record.AllPartitions() {
 		left, ids := &far, c.sources[p].wanted[d.ids[p]:]
-		if store.IsNear(ctx, p) {
+		if r.near[p] {
 			left = &near
 		}
 		if len(ids) > 0 && *left > 0 {
@@ -84,7 +87,7 @@ func (c *courier) nextAsk(ctx context.Context, r *round, d *delivery, room int) 
 		}
 	}
 	for p, ask := range asked {
-		if ask.Room, ask.near = room/len(asked), r.isNear(ctx, p); !store.IsNear(ctx, p) {
+		if ask.Room, ask.near = room/len(asked), r.isNear(p); !r.near[p] {
 			ask.Room = min(room, roundBytes) / len(asked)
 		}
 		asked[p] = ask

@@ -5,6 +5,7 @@
 //	parts.go   does that for many ids, in parts that fit in memory
 //	hold.go    holds the rows that a list is to show, and looks for the twins of new ones
 //	round.go   has a store's partitions judge their groups for that list
+//	share.go   lets the lists that wait share one round
 //	courier.go finds which of their guests are out of date, and fetch.go brings new ones
 //	twins.go   tells them which names have twins
 //	recall.go  finds the hazards that those rows may have shown before this store made them
@@ -35,6 +36,7 @@ type Service struct {
 	life    context.Context // ends with Run
 	stop    context.CancelFunc
 	vetting vetting
+	queue   queue
 	// The last round in the background is going on, has failed or may have missed a write.
 	unfinished atomic.Bool
 

@@ -13,6 +13,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/past"
+	"example.org/entente/internal/service/past/differences"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
 )
@@ -162,7 +163,7 @@ type changedID struct {
 
 func (s *Service) hazardsQuery() store.Query[byPartition[past.Time], byPartition[[]changedID]] {
 	return eachPartition("hazards", func(ctx context.Context, shard store.Shard, since past.Time) ([]changedID, error) {
-		things, known := past.ThingsSince(s.store, shard, since)
+		things, known := differences.ThingsSince(s.store, shard, since)
 		if known && len(things) == 0 {
 			return nil, nil
 		}
@@ -195,7 +196,7 @@ func (s *Service) mayBeGrouped(ctx context.Context, shard store.Shard) ([]string
 
 func hazardsInLogs(shard store.Shard, ids []string) ([]changedID, error) {
 	changed, hazards := make([]changedID, len(ids)), map[answer.Key]answer.State{}
-	err := past.AddHazards(hazards, shard, ids)
+	err := differences.AddHazards(hazards, shard, ids)
 	for i, id := range ids {
 		changed[i].ID = id
 	}

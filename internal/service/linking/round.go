@@ -11,6 +11,7 @@ import (
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/picture"
@@ -18,25 +19,29 @@ import (
 )
 
 // A round brings a store's groups up to one cut, in two steps. First the hosts are judged, which takes only claims. Then the other ids take their
-// hosts' rows, for which another store may have to take its first step. Each step has a turn of its own, so no two stores wait for each other.
+// hosts' rows, for which another store may have to take its first step. That needs only the turn for claims, so no two stores wait for each other.
 type round struct {
 	cut
+	audience
 	store  *store.Store
-	held   [record.Partitions]*picture.Partition // reads of the store's partitions, under one policy
+	policy *verdict.Policy
+	cuts   []uint64                              // the ids of those that it stands for
+	held   [record.Partitions]*picture.Partition // reads of the store's partitions, under that policy
+	near   [record.Partitions]bool               // those that have passed its readers' barriers
 	asked  []record.Partition
 	memory int64
-	digest uint64 // of all that hosts' rows rest on
+	digest uint64 // its cut's, once it has begun
 }
 
-func (s *Service) newRound(shards []store.Shard, c cut) *round {
+func (s *Service) newRound(ctx context.Context, shards []store.Shard, c cut) *round {
 	first := shards[0].Picture
-	r := &round{cut: c, store: s.store, memory: shards[0].Memory()}
-	r.Began.PolicyVersion = first.Policy().Version
-	r.digest = xxh3.HashSeed(wire.MustMarshal(&c.Versions), xxh3.HashString(r.Began.PolicyVersion)) | 1
+	r := &round{cut: c, store: s.store, policy: first.Policy(), cuts: []uint64{c.ID}, memory: shards[0].Memory()}
+	r.Began.PolicyVersion = r.policy.Version
 	for _, p := range record.AllPartitions() {
 		if _, ready := store.HeldShard(s.store, p); ready {
 			r.held[p] = first.Beside(p)
 		}
+		r.near[p] = store.IsNear(ctx, p)
 	}
 	for _, shard := range shards {
 		r.held[shard.Partition], r.asked = first.Beside(shard.Partition), append(r.asked, shard.Partition)
@@ -45,15 +50,24 @@ func (s *Service) newRound(shards []store.Shard, c cut) *round {
 	return r
 }
 
+// digest stands for all that hosts' rows are sure to reflect, once they have been judged for the cut.
+func (c *cut) digest() uint64 {
+	var twins [record.Partitions]uint64
+	for p, v := range c.Versions {
+		twins[p] = v.Twins
+	}
+	return xxh3.HashSeed(wire.MustMarshal(&twins), xxh3.HashStringSeed(c.Began.PolicyVersion, c.Basis)) | 1
+}
+
 // passesOver reports whether a stale read found no replica of a partition, and goes by the copies that it has.
 func (r *round) passesOver(p record.Partition) bool {
 	return r.Began.Stale && r.Versions[p].Picture == 0
 }
 
 // isNear reports whether a partition has passed the read's barrier at this store, and is still held.
-func (r *round) isNear(ctx context.Context, p record.Partition) bool {
+func (r *round) isNear(p record.Partition) bool {
 	_, ready := store.HeldShard(r.store, p)
-	return ready && store.IsNear(ctx, p)
+	return ready && r.near[p]
 }
 
 // versionOf returns that at which a reply shows its partition. Hosts' rows have none of their own.
@@ -79,25 +93,13 @@ func askFor[Q, A any](ctx context.Context, r *round, cargo picture.Cargo, q stor
 // errFormerPolicy has a read begin again. Reads under two policies would otherwise take turns at judging many groups.
 var errFormerPolicy = fmt.Errorf("%w: the policy has changed since the read began", rpc.ErrUnavailable)
 
-// catchUp makes a round. It then has those shards hold their groups that do not, or that have got twins since, and returns them.
-// Many groups take longer to judge than one reader waits, so the work goes on for the next.
+// catchUp awaits a round. It then has those shards hold their groups that do not, or that have got twins since, and returns them.
 func (s *Service) catchUp(ctx context.Context, shards []store.Shard, c cut, h *holding) (fresh []store.Shard, err error) {
-	r, ended, left := s.newRound(shards, c), make(chan error), make(chan struct{})
-	defer close(left)
-	work, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	go func() {
-		defer cancel()
-		defer context.AfterFunc(s.life, cancel)()
-		s.play(work, ctx, r, func(err error) { // it has the turn for claims, unless it has failed
-			select {
-			case ended <- err:
-				<-left
-			case <-left:
-			}
-		})
-	}()
+	r := s.join(ctx, s.newRound(ctx, shards, c))
+	defer s.queue.leave(r)
 	select {
-	case err = <-ended:
+	case <-r.ended: // it has the turn for claims, unless it has failed
+		err = r.err
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
@@ -109,19 +111,37 @@ func (s *Service) catchUp(ctx context.Context, shards []store.Shard, c cut, h *h
 	return fresh, err
 }
 
-// play takes a round's steps, and calls end once. It waits for no turn after the reader has gone.
-func (s *Service) play(ctx, reader context.Context, r *round, end func(error)) {
-	began := time.Now()
-	err := s.inTurn(reader, &s.claims, func() error { return s.judgeHosts(ctx, r) })
-	hosts, ended := time.Since(began), false
-	if err == nil && !r.HostsOnly {
-		err = s.inTurn(reader, &s.rows, func() error { return s.lodge(ctx, r, func() { ended = true; end(nil) }) })
+// play takes a round's steps, unless its readers leave before it has its turns. No other round comes between them, but one for hosts only.
+func (s *Service) play(ctx context.Context, r *round) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.life, cancel)()
+	var began, judged time.Time
+	var err error
+	ended := false
+	first := func() error {
+		return s.inTurn(r.awaited, &s.claims, func() error {
+			s.queue.begin(r)
+			began = time.Now()
+			defer func() { judged = time.Now() }()
+			return s.judgeHosts(ctx, r)
+		})
 	}
-	if took := time.Since(began); took > time.Second {
-		s.store.Log.Info("judged linked ids for lists", "hosts", hosts.Round(time.Millisecond), "others", (took - hosts).Round(time.Millisecond), "error", err)
+	if r.HostsOnly {
+		err = first()
+	} else {
+		err = s.inTurn(r.awaited, &s.rows, func() error {
+			if err := first(); err != nil {
+				return err
+			}
+			return s.lodge(ctx, r, func() { ended = true; r.end(nil) })
+		})
+	}
+	if !began.IsZero() && time.Since(began) > time.Second {
+		s.store.Log.Info("judged linked ids for lists", "hosts", judged.Sub(began).Round(time.Millisecond), "others", time.Since(judged).Round(time.Millisecond), "lists", len(r.cuts), "error", err)
 	}
 	if !ended {
-		end(err)
+		r.end(err)
 	}
 }
 
@@ -153,11 +173,10 @@ func (s *Service) adopt(r *round) error {
 // judgeHosts is the first step, for every partition that has passed the read's barrier.
 func (s *Service) judgeHosts(ctx context.Context, r *round) error {
 	const many = 16 << 10
-	first := r.held[r.asked[0]]
-	if first.Policy() != s.store.Policy() && first.HostsUnderOtherPolicy() && s.claims.watching() > many {
+	if r.policy != s.store.Policy() && r.held[r.asked[0]].HostsUnderOtherPolicy() && s.claims.watching() > many {
 		return errFormerPolicy
 	}
-	near := record.PartitionsWhere(func(p record.Partition) bool { return r.held[p] != nil && store.IsNear(ctx, p) })
+	near := record.PartitionsWhere(func(p record.Partition) bool { return r.held[p] != nil && r.near[p] })
 	err := s.adopt(r)
 	if err == nil {
 		err = s.followTwins(ctx, r)
@@ -165,7 +184,7 @@ func (s *Service) judgeHosts(ctx context.Context, r *round) error {
 	if err != nil {
 		return err
 	}
-	again := s.followed.has(r.ID, r.Began.PolicyVersion, near)
+	again := !slices.ContainsFunc(r.cuts, func(id uint64) bool { return !s.followed.has(id, r.Began.PolicyVersion, near) })
 	if err := s.claims.follow(ctx, r, func(p record.Partition, seen uint64) bool {
 		return !again && (seen == 0 || seen != r.Versions[p].Picture)
 	}); err != nil {
@@ -178,8 +197,8 @@ func (s *Service) judgeHosts(ctx context.Context, r *round) error {
 			lacking = lacks(needs, picture.Claims)
 		}
 	}
-	if err == nil && !again {
-		s.followed = s.followed.with(r.ID, r.Began.PolicyVersion, near)
+	for i := 0; err == nil && !again && i < len(r.cuts); i++ {
+		s.followed = s.followed.with(r.cuts[i], r.Began.PolicyVersion, near)
 	}
 	return err
 }
@@ -187,15 +206,13 @@ func (s *Service) judgeHosts(ctx context.Context, r *round) error {
 // pass makes one over some partitions' groups, and fetches the claims that they lack. Its caller has the turn for those.
 func (s *Service) pass(ctx context.Context, r *round, parts []record.Partition, order picture.Order) (*[record.Partitions]picture.Needs, error) {
 	needs := new([record.Partitions]picture.Needs)
-	order.Near = func(p record.Partition) bool { return r.isNear(ctx, p) }
+	order.Near = r.isNear
 	order.Twins, order.AtLeisure = s.twins.lookup(), r.AtLeisure
 	err := inTeam(func(_ int, p record.Partition) (err error) {
 		h, order := &s.claims.homes[p], order
 		if _, due := slices.BinarySearch(parts, p); !due {
 			return nil
-		} else if r.AtLeisure && store.TakesBacklog(s.store) {
-			return errMerging
-		} else if order.Cargo == picture.Claims && !order.Again {
+		} else if order.Cargo == picture.Claims && !order.Again && ctx.Err() == nil {
 			h.Settle()
 		}
 		if order.Generation = h.generation; ctx.Err() == nil {
@@ -239,7 +256,7 @@ func (s *Service) lodge(ctx context.Context, r *round, whole func()) error {
 func (s *Service) lodgeOnce(ctx context.Context, r *round, whole func(newHosts bool)) error {
 	_, err := s.rows.adopt(r)
 	if err == nil {
-		err = s.rows.follow(ctx, r, func(p record.Partition, seen uint64) bool { return seen != r.digest || store.IsNear(ctx, p) })
+		err = s.rows.follow(ctx, r, func(p record.Partition, seen uint64) bool { return seen != r.digest || r.near[p] })
 	}
 	order, newHosts := picture.Order{Cargo: picture.HostRows}, false
 	if slices.ContainsFunc(record.AllPartitions(), r.passesOver) {

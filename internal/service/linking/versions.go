@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
@@ -31,9 +33,12 @@ func (v version) holdsTheSame(w version) bool { return v.Picture == w.Picture &&
 
 // A cut is what a list has learnt of the whole network before it begins.
 type cut struct {
-	Versions  [record.Partitions]version
-	Began     answer.Freshness
-	ID        uint64
+	Versions [record.Partitions]version
+	Began    answer.Freshness
+	ID       uint64
+	// Basis is the same only for lists that began with the same holdings. A store brings later versions into a cut, but
+	// another may have judged its hosts for that cut already, or may not yet hold as much.
+	Basis     uint64
 	AtLeisure bool `cbor:",omitempty"` // no reader waits for it
 	HostsOnly bool `cbor:",omitempty"` // it comes from a store that wants the rows of hosts
 }
@@ -65,11 +70,15 @@ func (s *Service) Grouped(ctx context.Context, parts []record.Partition, stale b
 	for p, v := range versions {
 		c.Versions[p] = v
 	}
+	if c.Basis = c.ID; len(versions) == record.Partitions && !stale {
+		c.Basis = xxh3.Hash(wire.MustMarshal(&c.Versions))
+	}
 	ctx = store.WithCut(ctx, wire.MustMarshal(&c))
 	return context.WithValue(ctx, preludeKey{}, before), before, nil
 }
 
 func (s *Service) versions(ctx context.Context, parts []record.Partition, stale bool) (byPartition[version], Prelude, error) {
+	ctx = store.WithCut(ctx, nil) // or each replica would first make a round
 	unindexed := s.speller.AwaitIndexed(ctx, parts, stale)
 	replies, fresh, err := s.versionsQuery().Ask(ctx, s.store, parts, stale, nil)
 	before := Prelude{Freshness: fresh}

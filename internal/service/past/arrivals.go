@@ -10,9 +10,9 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/arrival"
-	"example.org/entente/internal/format/checkpoint"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/service/past/checkpoints"
 	"example.org/entente/internal/store"
 )
 
@@ -39,14 +39,14 @@ func (s *Service) Arrivals(ctx context.Context, req ArrivalsRequest) (answer.Arr
 		if first == (Time{}) || req.From.Before(first.Label()) {
 			things = append(things, req.journalThings()...)
 		}
-		parts = divided(things).partitions()
+		parts = Divided(things).Partitions()
 	}
-	ask := arrivalsAsk{req, s.store.Identity.Network, first, Time{}, endOfTime}
+	ask := arrivalsAsk{req, s.store.Identity.Network, first, Time{}, checkpoints.EndOfTime}
 	if now, timed := s.store.Keeper.Estimate(); timed {
 		eras := s.stretches(now)
 		ask.Since, ask.Until = eras.onset(req.From), eras.last(req.To)
 	}
-	replies, fresh, err := arrivalsQuery.AskAt(ctx, s.store, s.FirstReplica, parts, req.Stale, ask)
+	replies, fresh, err := arrivalsQuery.AskWith(ctx, s.store, parts, store.ReadOptions{Stale: req.Stale, Prefer: s.FirstReplica}, ask)
 	return answer.Arrivals{Arrivals: joinArrivals(slices.Concat(append(replies, documents)...)), Freshness: fresh}, err
 }
 
@@ -54,13 +54,13 @@ func (s *Service) Arrivals(ctx context.Context, req ArrivalsRequest) (answer.Arr
 func (s *Service) documentArrivals(ctx context.Context, req ArrivalsRequest) (found []answer.Arrival, first Time, _ error) {
 	came := map[shortID]*record.Record{}
 	_, err := readJournal(ctx, s.store, documentsThing, documentsFormat, req.Stale, func(e documentsEntry, r *record.Record) {
-		first = cmp.Or(first, timeOf(r))
+		first = cmp.Or(first, checkpoints.TimeOf(r))
 		for _, id := range e.IDs {
 			came[id] = cmp.Or(came[id], r)
 		}
 	})
 	for _, h := range s.store.Board.State().Held() {
-		if r := came[shortID(h.ID[:])]; r != nil && req.Thing == "" && h.Anchor.Network != s.store.Identity.Network && timeOf(r) != first && req.covers(timeOf(r)) {
+		if r := came[shortID(h.ID[:])]; r != nil && req.Thing == "" && h.Anchor.Network != s.store.Identity.Network && checkpoints.TimeOf(r) != first && req.covers(checkpoints.TimeOf(r)) {
 			e := arrival.Entry{Store: r.Teller.Source, Stamp: r.Stamp, Network: h.Anchor.Network}
 			e.Documents = append(e.Documents, h.ID)
 			found = append(found, req.describe(e)...)
@@ -80,7 +80,7 @@ type arrivalsAsk struct {
 var arrivalsQuery = store.Query[arrivalsAsk, []answer.Arrival]{
 	Name: "past/arrivals",
 	Run: func(_ context.Context, shards []store.Shard, ask arrivalsAsk) (found []answer.Arrival, _ error) {
-		things := divided(ask.journalThings())
+		things := Divided(ask.journalThings())
 		for _, shard := range shards {
 			entries, err := journalled(shard, things[shard.Partition])
 			if err == nil && (ask.Thing == "" || record.PartitionOf(ask.Thing) == shard.Partition) {
@@ -122,32 +122,12 @@ func journalled(shard store.Shard, things []string) (entries []arrival.Entry, _ 
 
 // appendNoted adds what each of a partition's checkpoints had of each other network, and none before it had.
 func (ask arrivalsAsk) appendNoted(entries []arrival.Entry, shard store.Shard) ([]arrival.Entry, error) {
-	chains, err := chainsOf(shard, func(t Time) bool { return t.compare(ask.Since) < 0 }, func(t Time) bool { return t.compare(ask.Until) < 0 })
-	if err != nil {
-		return nil, err
-	}
-	var steps []record.Record
-	states := map[string]*checkpoint.Chain{}
-	for _, c := range chains {
-		if states[c.steps[0].Thing], err = c.start(); err != nil {
-			return nil, err
-		}
-		steps = append(steps, c.steps...)
-	}
-	slices.SortStableFunc(steps, byTime)
 	var held, summarised frontier.Frontier
-	for i := range steps {
-		r := &steps[i]
-		added, err := applyStep(states[r.Thing], r)
-		if err != nil {
-			return nil, err
-		} else if r.Seq == 0 {
-			added = states[r.Thing].Checkpoint().Held.Spans() // with those of its bases
-		}
-		records, summaries := frontier.Of(held.Lacks(added...)), frontier.Of(summarised.Lacks(states[r.Thing].Summarised()...))
+	err := checkpoints.EachStep(shard, ask.Since, ask.Until, func(r *record.Record, added, standing []frontier.Span) {
+		records, summaries := frontier.Of(held.Lacks(added...)), frontier.Of(summarised.Lacks(standing...))
 		held, summarised = held.Plus(added...), summarised.Plus(summaries.Spans()...)
-		if timeOf(r) == ask.First || !ask.covers(timeOf(r)) {
-			continue
+		if checkpoints.TimeOf(r) == ask.First || !ask.covers(checkpoints.TimeOf(r)) {
+			return
 		}
 		for _, e := range records {
 			if e.Log.Origin != ask.Home {
@@ -157,8 +137,8 @@ func (ask arrivalsAsk) appendNoted(entries []arrival.Entry, shard store.Shard) (
 		for _, e := range summaries {
 			entries = append(entries, arrival.Entry{Store: r.Teller.Source, Stamp: r.Stamp, Network: e.Log.Origin, Summaries: e.Held.Spans(e.Log)})
 		}
-	}
-	return entries, nil
+	})
+	return entries, err
 }
 
 // describe returns what is asked for of an entry, if any of it is.
@@ -177,7 +157,7 @@ func (req ArrivalsRequest) describe(e arrival.Entry) []answer.Arrival {
 		}
 	}
 	a.Records, a.Summarised = countByOrigin(e.Spans), countByOrigin(e.Summaries)
-	if len(e.Spans)+len(e.Summaries)+len(e.Documents) == 0 || !req.covers(timeOf(&record.Record{Stamp: e.Stamp})) {
+	if len(e.Spans)+len(e.Summaries)+len(e.Documents) == 0 || !req.covers(checkpoints.TimeOf(&record.Record{Stamp: e.Stamp})) {
 		return nil
 	}
 	return []answer.Arrival{a}

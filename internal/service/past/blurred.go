@@ -7,10 +7,12 @@ import (
 	"slices"
 	"strings"
 
+	"example.org/entente/internal/base/sorted"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/service/past/checkpoints"
 	"example.org/entente/internal/storage/logstore"
 	"example.org/entente/internal/store"
 )
@@ -51,7 +53,7 @@ func (s *Service) excerptsByStamps(shard store.Shard, w When, held frontier.Fron
 		}
 		all = append(all, excerpts...)
 	}
-	return all, union(guessed, nil), nil
+	return all, sorted.Union(guessed, nil), nil
 }
 
 func (s *Service) logByStamps(shard store.Shard, w When, held frontier.Frontier, things []string) (excerpts []logstore.Excerpt, guessed []string, _ error) {
@@ -66,12 +68,12 @@ func (s *Service) logByStamps(shard store.Shard, w When, held frontier.Frontier,
 	}
 	origin, order := held[0].Log.Origin, s.store.Keeper.Order()
 	by, later, doubtful := s.heldBy(w, origin), map[stamped]bool{}, map[stamped]Time{}
-	if err := eachRecord(shard, blurred, nil, func(r *record.Record) {
+	if err := checkpoints.EachRecord(shard, blurred, nil, func(r *record.Record) {
 		if savedAfter(order, origin, r, by) {
 			later[stamped{r.Sum(), r.Stamp}] = true
 			return
 		}
-		doubtful[stamped{r.Sum(), r.Stamp}] = timeOf(r)
+		doubtful[stamped{r.Sum(), r.Stamp}] = checkpoints.TimeOf(r)
 		if _, wanted := slices.BinarySearch(things, r.Thing); wanted || things == nil {
 			guessed = append(guessed, strings.Clone(r.Thing))
 		}
@@ -86,14 +88,14 @@ func (s *Service) logByStamps(shard store.Shard, w When, held frontier.Frontier,
 		return nil, nil, logstore.ErrInexact
 	}
 	newestFirst := slices.SortedFunc(maps.Keys(doubtful), func(a, b stamped) int {
-		return cmp.Or(doubtful[b].compare(doubtful[a]), cmp.Compare(a.sum.Hi, b.sum.Hi))
+		return cmp.Or(doubtful[b].Compare(doubtful[a]), cmp.Compare(a.sum.Hi, b.sum.Hi))
 	})
 	for _, r := range newestFirst[:min(max(untold, 0), len(newestFirst))] {
 		later[r] = true
 	}
 	excerpts, err = shard.Excerpts(around, things)
 	for i, e := range excerpts {
-		excerpts[i] = only(e, func(r *record.Record) bool { return !later[stamped{r.Sum(), r.Stamp}] })
+		excerpts[i] = checkpoints.Only(e, func(r *record.Record) bool { return !later[stamped{r.Sum(), r.Stamp}] })
 	}
 	return excerpts, guessed, err
 }
@@ -102,36 +104,9 @@ func (s *Service) logByStamps(shard store.Shard, w When, held frontier.Frontier,
 func (s *Service) heldBy(w When, origin string) timeline.Instant {
 	by := w.At
 	for _, since := range w.Without {
-		if since.Network == origin && since.After.compare(by) < 0 {
+		if since.Network == origin && since.After.Compare(by) < 0 {
 			by = since.After
 		}
 	}
 	return s.Instant(by)
-}
-
-// allowForGuesses lists every fact of some things as unsure, given the statesOf a merge's end.
-func allowForGuesses(changes, end []Change, guessed []string) []Change {
-	if len(guessed) == 0 {
-		return changes
-	}
-	isGuessed := func(c *Change) bool {
-		_, is := slices.BinarySearch(guessed, c.Key.Thing)
-		return is
-	}
-	listed := map[Position]bool{}
-	for _, c := range changes {
-		listed[Position{Key: c.Key}] = true
-	}
-	for i := range end {
-		if isGuessed(&end[i]) && !listed[end[i].Position] {
-			changes = append(changes, unchanged(end, end[i].Key))
-		}
-	}
-	for i := range changes {
-		if c := &changes[i]; isGuessed(c) {
-			c.unsure, c.sameAs = true, nil // the partition of another id does not know
-		}
-	}
-	slices.SortFunc(changes, func(a, b Change) int { return a.Compare(b.Position) })
-	return changes
 }

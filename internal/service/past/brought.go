@@ -6,14 +6,15 @@ import (
 	"errors"
 
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/service/past/checkpoints"
 	"example.org/entente/internal/store"
 )
 
-// recordsOf returns how many a merge had brought by a time of which every partition has a checkpoint, or for endOfTime so far.
+// recordsOf returns how many a merge had brought by a time of which every partition has a checkpoint, or for EndOfTime so far.
 // To count only distinct observations, it must read them. Then notices count only if nothing else came, so that the merge is still listed.
 // After those come, if they are asked for, the things of which something may have come by then.
 func (s *Service) recordsOf(ctx context.Context, m *Merge, at Time, distinct, undated bool) (int64, error) {
-	counts, _, err := s.importedQuery().AskAt(ctx, s.store, s.FirstReplica, nil, false, importedAsk{Since{m.Network, m.Began}, at, distinct, undated})
+	counts, _, err := s.importedQuery().AskWith(ctx, s.store, nil, store.ReadOptions{Prefer: s.FirstReplica}, importedAsk{Since{Network: m.Network, After: m.Began}, at, distinct, undated})
 	var all imported
 	for _, n := range counts {
 		if all.Records, all.Surplus, all.Undated = all.Records+n.Records, all.Surplus+n.Surplus, all.Undated+n.Undated; n.Unsaved {
@@ -42,22 +43,22 @@ func (s *Service) importedQuery() store.Query[importedAsk, imported] {
 	run := func(ctx context.Context, shards []store.Shard, ask importedAsk) (n imported, _ error) {
 		for i := 0; i < len(shards) && ctx.Err() == nil; i++ {
 			n.Unsaved = n.Unsaved || len(s.snapshots.waiting(shards[i].Partition, nil)) > 0
-			end, err := s.find(shards[i], ask.Until)
+			end, err := s.Find(shards[i], ask.Until)
 			if err != nil {
 				return n, err
 			}
-			_, brought, err := without(shards[i], restsOn(end.Checkpoint), []Since{ask.From})
+			_, brought, err := checkpoints.Without(shards[i], checkpoints.RestsOn(end.Checkpoint), []Since{ask.From})
 			if err != nil {
 				return n, err
 			}
-			if ask.Undated && end.at != ask.Until && len(end.maybe) > 0 {
-				things, err := s.undatedThings(shards[i], When{At: ask.Until, Undated: []string{ask.From.Network}}, end)
+			if ask.Undated && end.At != ask.Until && len(end.Maybe) > 0 {
+				things, err := s.UndatedThings(shards[i], When{At: ask.Until, Undated: []string{ask.From.Network}}, end)
 				if n.Undated += int64(len(things)); err != nil {
 					return n, err
 				}
 			}
 			records := int64(frontier.Count(brought.Spans()))
-			if ask.Until == endOfTime && store.ImportsOf(s.store, shards[i].Partition)[ask.From.Network].Summary {
+			if ask.Until == checkpoints.EndOfTime && store.ImportsOf(s.store, shards[i].Partition)[ask.From.Network].Summary {
 				records = max(records, 1) // its first tiers stand for no records
 			}
 			if n.Records += records; ask.Distinct && records > 0 {

@@ -14,6 +14,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/service/past/checkpoints"
 )
 
 // A Charter is the documents that the network held at some time, and the policy that they give today.
@@ -68,18 +69,18 @@ func (s *Service) registerAt(ctx context.Context, t Time, stale bool) (register,
 	g, closed := register{held: map[shortID]bool{}, maybe: map[shortID]bool{}}, false
 	_, err := readJournal(ctx, s.store, documentsThing, documentsFormat, stale, func(e documentsEntry, r *record.Record) {
 		switch {
-		case timeOf(r).compare(t) <= 0:
+		case checkpoints.TimeOf(r).Compare(t) <= 0:
 			g.last = e
 			e.addTo(g.held)
 		case !closed:
 			if g.next == nil {
-				g.next = new(timeOf(r))
+				g.next = new(checkpoints.TimeOf(r))
 			}
-			if mayPrecede(r, t) {
+			if checkpoints.MayPrecede(r, t) {
 				g.unsure = g.unsure || e.Policy != g.last.Policy
 				e.addTo(g.maybe)
 			}
-			closed = !mayPrecede(r, t) || readAfter(timeOf(r), t)
+			closed = !checkpoints.MayPrecede(r, t) || checkpoints.ReadAfter(checkpoints.TimeOf(r), t)
 		}
 	})
 	g.unsure = g.unsure || !closed && s.store.Policy().Version != g.last.Policy // its entry has yet to be saved
@@ -140,4 +141,11 @@ func (s *Service) documentsOf(ctx context.Context, ids map[shortID]bool, stale b
 		}
 	})
 	return documents, err
+}
+
+// RejudgedSince reports whether a document that may bear on any fact may have come after a time.
+func (s *Service) RejudgedSince(ctx context.Context, t Time, stale bool) bool {
+	then, err := s.charterAt(ctx, t, stale, new(answer.Known))
+	now := s.store.Policy()
+	return err != nil || then.State.PolicyVersion(now.Order) != now.Version
 }

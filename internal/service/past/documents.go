@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.org/entente/internal/base/sorted"
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/timekeeper"
@@ -14,6 +15,7 @@ import (
 	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/service/past/checkpoints"
 	"example.org/entente/internal/store"
 )
 
@@ -22,7 +24,7 @@ const journalPartition record.Partition = 0
 
 const documentsFormat = "documents 1"
 
-var documentsThing = thingIn(journalPartition, "documents")
+var documentsThing = checkpoints.ThingIn(journalPartition, "documents")
 
 // A documentsEntry says which documents have come since the entry before, and what policy they all give.
 type documentsEntry struct {
@@ -43,7 +45,7 @@ var journalQuery = store.Query[string, []journalRecord]{
 	Name: "past/journal",
 	Run: func(_ context.Context, shards []store.Shard, thing string) (all []journalRecord, _ error) {
 		records, err := shards[0].History(thing)
-		slices.SortFunc(records, byTime)
+		slices.SortFunc(records, checkpoints.ByTime)
 		for _, r := range records {
 			all = append(all, journalRecord{Format: r.Attribute, Store: r.Teller.Source, Stamp: r.Stamp, Value: []byte(r.Value.Text)})
 		}
@@ -97,11 +99,11 @@ type registrar struct {
 	since     Time // when that was last the board's
 }
 
-func (r *registrar) look(ctx context.Context, checkpoints *recorder) error {
-	s := checkpoints.Service
+func (r *registrar) look(ctx context.Context, recorder *recorder) error {
+	s := recorder.Service
 	// A document is published on a majority of all the stores, which may include none of the journal's. Only a lease rules that out.
-	until := slices.MinFunc([]Time{s.caughtUp(journalPartition), tickBefore(store.CurrentAsOf(s.store))}, Time.compare)
-	looked := slices.MaxFunc([]Time{r.since, until}, Time.compare)
+	until := slices.MinFunc([]Time{s.caughtUp(journalPartition), tickBefore(store.CurrentAsOf(s.store))}, Time.Compare)
+	looked := slices.MaxFunc([]Time{r.since, until}, Time.Compare)
 	if s.store.Board.State() == r.state {
 		r.since = looked
 		return nil
@@ -113,7 +115,7 @@ func (r *registrar) look(ctx context.Context, checkpoints *recorder) error {
 	if r.saved == nil {
 		saved := map[shortID]bool{}
 		if _, err := readJournal(ctx, s.store, documentsThing, documentsFormat, false, func(e documentsEntry, entry *record.Record) {
-			r.rule, r.policy, r.at = e.Rule, e.Policy, timeOf(entry)
+			r.rule, r.policy, r.at = e.Rule, e.Policy, checkpoints.TimeOf(entry)
 			e.addTo(saved)
 		}); err != nil {
 			return err
@@ -136,7 +138,7 @@ func (r *registrar) look(ctx context.Context, checkpoints *recorder) error {
 	}
 	// A picture whose documents say that a kind is no longer partial must have that kind's records.
 	if (state.Sharing() != nil || state.IsAdmitted(state.Home())) && (r.state == nil || endsPartial(r.state, state)) {
-		if _, err := checkpoints.record(ctx, nil); err != nil && r.state != nil {
+		if _, err := recorder.record(ctx, nil); err != nil && r.state != nil {
 			return err
 		}
 	}
@@ -158,7 +160,7 @@ func (r *registrar) look(ctx context.Context, checkpoints *recorder) error {
 func endsPartial(was, is *metadata.State) bool {
 	every := func(s *metadata.State) bool { return metadata.MarksOf(s)[sharing.EveryKind].Partial }
 	return every(was) && !every(is) || slices.ContainsFunc(was.Others(), func(origin string) bool {
-		return len(thingsBut(was.Sharing().Partial(origin, was.Home()), is.Sharing().Partial(origin, is.Home()))) > 0
+		return len(sorted.Minus(was.Sharing().Partial(origin, was.Home()), is.Sharing().Partial(origin, is.Home()))) > 0
 	})
 }
 
@@ -170,10 +172,10 @@ func (r *registrar) add(ctx context.Context, s *Service, state *metadata.State, 
 	}
 	since := r.since
 	if since.Era != now.Era {
-		since = slices.MaxFunc([]Time{since, r.stoodUntil(ctx, s, state, e.IDs)}, Time.compare)
+		since = slices.MaxFunc([]Time{since, r.stoodUntil(ctx, s, state, e.IDs)}, Time.Compare)
 	}
 	// A stamp lies in one era, so it takes an empty entry to say that nothing had come by some time of an earlier one.
-	if since.Era < now.Era && since.compare(r.at) > 0 {
+	if since.Era < now.Era && since.Compare(r.at) > 0 {
 		if err := r.save(ctx, s, documentsEntry{Policy: r.policy, Rule: r.rule}, since, since); err != nil {
 			return err
 		}

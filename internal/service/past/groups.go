@@ -15,16 +15,17 @@ import (
 // Linked ids and twins are judged together in the past as they are now. Links are records, so those of
 // the time count. Twins are found through today's index, which has every spelling that there has been.
 
-const (
-	idsAtOnce  = 4 << 10  // whose claims are all in memory
-	roundBytes = 16 << 20 // of claims, in one round of calls
-)
+// IDsAtOnce is how many ids' claims are in memory together.
+const IDsAtOnce = 4 << 10
 
-// byPartition is some ids, in order and once each.
-type byPartition map[record.Partition][]string
+const roundBytes = 16 << 20 // of claims, in one round of calls
 
-func divided(ids []string) byPartition {
-	all := byPartition{}
+// ByPartition is some ids, in order and once each.
+type ByPartition map[record.Partition][]string
+
+// Divided groups ids by their partitions.
+func Divided(ids []string) ByPartition {
+	all := ByPartition{}
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
 		p := record.PartitionOf(id)
 		all[p] = append(all[p], id)
@@ -33,13 +34,14 @@ func divided(ids []string) byPartition {
 }
 
 // Share keeps a request to one store's partitions.
-func (all byPartition) Share(parts []record.Partition) byPartition { return store.ShareOf(all, parts) }
+func (all ByPartition) Share(parts []record.Partition) ByPartition { return store.ShareOf(all, parts) }
 
-func (all byPartition) partitions() []record.Partition { return slices.Sorted(maps.Keys(all)) }
+// Partitions returns those that have an id, in order.
+func (all ByPartition) Partitions() []record.Partition { return slices.Sorted(maps.Keys(all)) }
 
 type membersAsk struct {
 	When   When
-	IDs    byPartition
+	IDs    ByPartition
 	Wanted picture.Wanted
 	Room   int  // for each partition
 	Unsure bool `cbor:",omitempty"` // their unsure records are wanted too
@@ -98,7 +100,7 @@ func (s *Service) membersQuery() store.Query[membersAsk, membersReply] {
 }
 
 func (s *Service) packUnsure(reply *membersReply, shard store.Shard, w When, ids []string) error {
-	excerpts, err := s.unsureRecords(shard, w, ids)
+	excerpts, err := s.UnsureRecords(shard, w, ids)
 	for i := 0; i < len(excerpts) && err == nil; i++ {
 		err = excerpts[i].Things(func(run []record.Record) bool {
 			reply.Unsure = append(reply.Unsure, record.Pack(run))
@@ -112,24 +114,24 @@ func (s *Service) packUnsure(reply *membersReply, shard store.Shard, w When, ids
 func (s *Service) Gather(ctx context.Context, members *picture.Members, w When, c Charter, known *answer.Known, wanted picture.Wanted, ids ...string) (answer.Freshness, error) {
 	var fresh answer.Freshness
 	err := Roughly(w, func(w When) (err error) {
-		fresh, err = s.gather(ctx, members, nil, w, known, wanted, ids)
+		fresh, err = s.GatherUnsure(ctx, members, nil, w, known, wanted, ids)
 		return err
 	})
 	return c.nameWithheld(fresh), err
 }
 
-// gather names no withheld kinds. It adds the ids' unsure records to a map by thing, unless that is nil.
-func (s *Service) gather(ctx context.Context, members *picture.Members, unsure map[string][]record.Record, w When, known *answer.Known, wanted picture.Wanted, ids []string) (fresh answer.Freshness, _ error) {
+// GatherUnsure names no withheld kinds. It adds the ids' unsure records to a map by thing, unless that is nil.
+func (s *Service) GatherUnsure(ctx context.Context, members *picture.Members, unsure map[string][]record.Record, w When, known *answer.Known, wanted picture.Wanted, ids []string) (fresh answer.Freshness, _ error) {
 	var labels []Label
 	var prefer func(record.Partition) string
 	if w.Moment != 0 { // each store notes a moment for itself, so both pictures must ask the same
 		prefer = s.FirstReplica
 	}
-	for missing := divided(ids); len(missing) > 0; missing = divided(members.Missing(ids, true)) {
-		if err := s.speller.AwaitIndexed(ctx, missing.partitions(), w.Stale); err != nil {
+	for missing := Divided(ids); len(missing) > 0; missing = Divided(members.Missing(ids, true)) {
+		if err := s.speller.AwaitIndexed(ctx, missing.Partitions(), w.Stale); err != nil {
 			return fresh, err
 		}
-		replies, theirs, err := s.membersQuery().AskAt(ctx, s.store, prefer, missing.partitions(), w.Stale, membersAsk{w, missing, wanted, roundBytes / len(missing), unsure != nil})
+		replies, theirs, err := s.membersQuery().AskWith(ctx, s.store, missing.Partitions(), store.ReadOptions{Stale: w.Stale, Prefer: prefer}, membersAsk{w, missing, wanted, roundBytes / len(missing), unsure != nil})
 		if err != nil {
 			return fresh, err
 		}
@@ -157,23 +159,23 @@ func (s *Service) Rebuild(ctx context.Context, shard store.Shard, w When, things
 	if err != nil {
 		return nil, Label{}, err
 	}
-	return s.rebuild(ctx, shard, w, things, slices.DeleteFunc(grouped, func(id string) bool {
+	return s.RebuildGrouped(ctx, shard, w, things, slices.DeleteFunc(grouped, func(id string) bool {
 		_, wanted := slices.BinarySearch(things, id)
 		return things != nil && !wanted
 	}))
 }
 
-// rebuild is Rebuild, given which of the things are Grouped.
-func (s *Service) rebuild(ctx context.Context, shard store.Shard, w When, things, grouped []string) (*picture.Partition, Label, error) {
+// RebuildGrouped is Rebuild, given which of the things are Grouped.
+func (s *Service) RebuildGrouped(ctx context.Context, shard store.Shard, w When, things, grouped []string) (*picture.Partition, Label, error) {
 	then, label, err := s.rebuildAlone(ctx, shard, w, things)
 	if err != nil || len(grouped) == 0 {
 		return then, label, err
 	}
 	then.Settle()
 	ctx = store.WithCut(ctx, nil)
-	for ids := range slices.Chunk(grouped, idsAtOnce) {
+	for ids := range slices.Chunk(grouped, IDsAtOnce) {
 		members := picture.NewMembers(then.Policy(), s.Instant(w.At), 2*len(ids))
-		fresh, err := s.gather(ctx, members, nil, w, &label.Known, picture.Wanted{}, ids)
+		fresh, err := s.GatherUnsure(ctx, members, nil, w, &label.Known, picture.Wanted{}, ids)
 		if err != nil {
 			return nil, label, err
 		}
@@ -217,11 +219,11 @@ func (s *Service) Grouped(ctx context.Context, shard store.Shard, stale bool) (i
 		}
 	})
 	ids = slices.AppendSeq(ids, maps.Keys(twins.All()))
-	if folded := divided(slices.Collect(maps.Keys(odd))); len(folded) > 0 {
-		if err := s.speller.AwaitIndexed(ctx, folded.partitions(), stale); err != nil {
+	if folded := Divided(slices.Collect(maps.Keys(odd))); len(folded) > 0 {
+		if err := s.speller.AwaitIndexed(ctx, folded.Partitions(), stale); err != nil {
 			return nil, err
 		}
-		replies, _, err := s.twinnedQuery().Ask(ctx, s.store, folded.partitions(), stale, folded)
+		replies, _, err := s.twinnedQuery().Ask(ctx, s.store, folded.Partitions(), stale, folded)
 		if err != nil {
 			return nil, err
 		}
@@ -234,10 +236,10 @@ func (s *Service) Grouped(ctx context.Context, shard store.Shard, stale bool) (i
 }
 
 // twinnedQuery returns those of some folded names that have twins.
-func (s *Service) twinnedQuery() store.Query[byPartition, []string] {
-	return store.Query[byPartition, []string]{
+func (s *Service) twinnedQuery() store.Query[ByPartition, []string] {
+	return store.Query[ByPartition, []string]{
 		Name: "past/twinned",
-		Run: func(ctx context.Context, shards []store.Shard, names byPartition) (twinned []string, _ error) {
+		Run: func(ctx context.Context, shards []store.Shard, names ByPartition) (twinned []string, _ error) {
 			for _, shard := range shards {
 				twins, err := s.speller.Twins(ctx, shard)
 				if err != nil {

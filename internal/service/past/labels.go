@@ -2,13 +2,18 @@ package past
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/service/past/checkpoints"
 )
 
 // An era is labelled by the wall clocks at its founding. If those were behind the labels of the era before, both bore some labels.
@@ -41,14 +46,14 @@ func (s *Service) stretches(now timeline.Instant) (all stretches) {
 		zero := key.Era.LabelMS(0)
 		e := stretch{key.Era, zero, math.MinInt64}
 		if ms := born[key.Era]; ms < 0 {
-			e.from += ms - callTimeout.Milliseconds()
+			e.from += ms - checkpoints.CallTimeout.Milliseconds()
 		}
 		if ms, known := left[key.Era]; known {
 			e.to = zero + ms
 		}
 		for i := range all {
-			if all[i].to > e.from+lookEvery.Milliseconds() && all[i].to == all[i].era.LabelMS(0)+left[all[i].era] {
-				all[i].to += callTimeout.Milliseconds() // a store saves its time only every few seconds
+			if all[i].to > e.from+checkpoints.LookEvery.Milliseconds() && all[i].to == all[i].era.LabelMS(0)+left[all[i].era] {
+				all[i].to += checkpoints.CallTimeout.Milliseconds() // a store saves its time only every few seconds
 			}
 		}
 		all = append(all, e)
@@ -115,7 +120,23 @@ func (s *Service) resumed(now Time) Time {
 		}
 	}
 	if first == now.Era && now.MS <= 0 { // an era begins below zero if the wall clocks were set back
-		return Time{Era: first, MS: now.MS - callTimeout.Milliseconds()}
+		return Time{Era: first, MS: now.MS - checkpoints.CallTimeout.Milliseconds()}
 	}
 	return Time{Era: first}
+}
+
+// Since returns the time of a label for a follower of the change feed, and whether the policy is still that of then. Of two such times it is the first.
+func (s *Service) Since(ctx context.Context, label time.Time, stale bool) (t Time, samePolicy bool, _ error) {
+	s.store.Keeper.AwaitEstimate(ctx)
+	now, timed := s.store.Keeper.Estimate()
+	if !timed {
+		return t, false, fmt.Errorf("%w: this store does not know the time", rpc.ErrUnavailable)
+	}
+	eras := s.stretches(now)
+	if _, bearers := eras.first(label); bearers == 0 && label.After(now.Label()) {
+		return t, false, fmt.Errorf("%w: since: is still to come; this network's time is %s", rpc.ErrRefused, now.Label().Format(time.RFC3339))
+	}
+	t, known := eras.onset(label), new(answer.Known)
+	then, err := s.charterAt(ctx, t, stale, known)
+	return t, err == nil && !known.Unsure && then.Policy.Version == s.store.Policy().Version, nil
 }

@@ -71,7 +71,7 @@ func (s *Service) lackedQuery() store.Query[[]shortID, map[string][]Time] {
 func (s *Service) lackedUntil(ctx context.Context, ids []shortID) map[shortID]Time {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	replies, _, err := s.lackedQuery().AskAt(ctx, s.store, s.FirstReplica, nil, false, ids)
+	replies, _, err := s.lackedQuery().AskWith(ctx, s.store, nil, store.ReadOptions{Prefer: s.FirstReplica}, ids)
 	byStore := map[string][]Time{}
 	for _, reply := range replies {
 		maps.Copy(byStore, reply)
@@ -83,7 +83,7 @@ func (s *Service) lackedUntil(ctx context.Context, ids []shortID) map[shortID]Ti
 		for _, until := range byStore {
 			times = append(times, until[i])
 		}
-		if slices.SortFunc(times, Time.compare); times[len(times)-majority] != (Time{}) {
+		if slices.SortFunc(times, Time.Compare); times[len(times)-majority] != (Time{}) {
 			each[ids[i]] = times[len(times)-majority]
 		}
 	}
@@ -101,5 +101,5 @@ func (r *registrar) stoodUntil(ctx context.Context, s *Service, state *metadata.
 			return Time{}
 		}
 	}
-	return slices.MinFunc(slices.Collect(maps.Values(dated)), Time.compare)
+	return slices.MinFunc(slices.Collect(maps.Values(dated)), Time.Compare)
 }

@@ -12,6 +12,7 @@ import (
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/service/past/checkpoints"
 	"example.org/entente/internal/store"
 )
 
@@ -19,7 +20,7 @@ import (
 // Every store tests that by what it knows already, and makes no call for it. When a lag begins, it takes snapshots and owes a mark.
 
 // settling is how long what was on its way at a cut may still be stored.
-const settling = lookEvery
+const settling = checkpoints.LookEvery
 
 // clocks is a moment by the network's timeline and by this process's own clock.
 type clocks struct {
@@ -46,15 +47,6 @@ func (c clocks) since(then clocks) time.Duration {
 		return c.own.Sub(then.own)
 	}
 	return max(c.own.Sub(then.own), time.Duration(c.MS-then.MS-timeline.TickMS)*time.Millisecond)
-}
-
-// noLaterThan returns a store's own estimate of a time, unless an agreed one that is no earlier shows it to be well ahead.
-// An estimate is, after hours in which the store has not heard the time, or if its clock is fast.
-func (t Time) noLaterThan(agreed Time) Time {
-	if t.Era == agreed.Era && t.MS > agreed.MS+2*timeline.TickMS {
-		return Time{Era: t.Era, MS: agreed.MS + timeline.TickMS}
-	}
-	return t
 }
 
 // A sighting is what one look shows of a partner.
@@ -98,7 +90,7 @@ type lag struct {
 // look reports whether a lag has just begun, so that snapshots are due. It takes the date that they would bear, or zero if none can be had.
 func (l *lag) look(s sighting, dated Time) (snapshot bool) {
 	for _, t := range []*Time{&l.current.Since, &l.current.Until, &l.unmarked, &l.down, &l.late} {
-		*t = t.noLaterThan(s.at.Time)
+		*t = t.NoLaterThan(s.at.Time)
 	}
 	l.lapses = slices.DeleteFunc(l.lapses, func(x lapse) bool { return x.ended.Era != 0 && s.at.own.Sub(x.ended.own) > stalledAfter })
 	was, point, down := l.last, pointOf(s.Import), cutOff(s.Import)
@@ -116,7 +108,7 @@ func (l *lag) look(s sighting, dated Time) (snapshot bool) {
 	switch settles := s.at.own.Sub(l.began.own) < settling+settling/2 && down; {
 	case l.current.Lasts && (down || late), dropped && caughtUp:
 		l.began, snapshot = s.at, dated != Time{} && (down || s.AsOf != nil)
-		from := was.at.noLaterThan(s.at.Time)
+		from := was.at.NoLaterThan(s.at.Time)
 		if snapshot {
 			from = dated
 		}
@@ -134,7 +126,7 @@ func (l *lag) look(s sighting, dated Time) (snapshot bool) {
 		if n := len(l.lapses); n > 0 {
 			l.lapses[n-1].ended = s.at
 		}
-	case settles && came && l.unmarked == l.current.Until && l.unmarked != (Time{}) && dated.compare(l.unmarked) >= 0 && !longAfter(dated, l.unmarked):
+	case settles && came && l.unmarked == l.current.Until && l.unmarked != (Time{}) && dated.Compare(l.unmarked) >= 0 && !checkpoints.LongAfter(dated, l.unmarked):
 		l.unmarked, l.current.Until, snapshot = dated, dated, true
 	default:
 		l.news.Came = l.news.Came || came || moved && !settles
@@ -152,7 +144,7 @@ func (l *lag) look(s sighting, dated Time) (snapshot bool) {
 	return snapshot
 }
 
-func later(a, b Time) Time { return slices.MaxFunc([]Time{a, b}, Time.compare) }
+func later(a, b Time) Time { return slices.MaxFunc([]Time{a, b}, Time.Compare) }
 
 // markDue reports whether a mark is owed, and its time will not move.
 func (l *lag) markDue(now clocks) bool {
@@ -163,12 +155,12 @@ func (l *lag) markDue(now clocks) bool {
 // A store that was paused or cut off sees a lag where there is none. So there is one only if no other denies it, and the last to see it dates it.
 func (l *lag) heed(others []span, agreed Time) Time {
 	denied := false
-	for _, o := range slices.SortedFunc(slices.Values(others), func(a, b span) int { return a.Since.compare(b.Since) }) {
-		if o.Since != (Time{}) && o.Since.compare(l.unmarked) < 0 {
+	for _, o := range slices.SortedFunc(slices.Values(others), func(a, b span) int { return a.Since.Compare(b.Since) }) {
+		if o.Since != (Time{}) && o.Since.Compare(l.unmarked) < 0 {
 			l.unmarked, denied = later(l.unmarked, o.Until), denied || o.Lasts
 		}
 	}
-	if l.unmarked = l.unmarked.noLaterThan(agreed); l.current.Lasts && l.unmarked.compare(l.current.Since) > 0 {
+	if l.unmarked = l.unmarked.NoLaterThan(agreed); l.current.Lasts && l.unmarked.Compare(l.current.Since) > 0 {
 		l.unmarked = Time{}
 	}
 	if denied {
@@ -227,8 +219,8 @@ func (s *Service) mayHaveLagged(network string, at Time) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	l := all.of[network]
-	return all.looked.missed(now) && at.compare(all.looked.Time) > 0 || l != nil && slices.ContainsFunc(l.lapses, func(x lapse) bool {
-		return x.began.compare(at) <= 0 && (x.ended.Era == 0 || !longAfter(at, x.ended.Time))
+	return all.looked.missed(now) && at.Compare(all.looked.Time) > 0 || l != nil && slices.ContainsFunc(l.lapses, func(x lapse) bool {
+		return x.began.Compare(at) <= 0 && (x.ended.Era == 0 || !checkpoints.LongAfter(at, x.ended.Time))
 	})
 }
 
@@ -241,7 +233,7 @@ func (s *Service) followLags(ctx context.Context) {
 
 // lookAtLags returns how soon to look again.
 func (s *Service) lookAtLags() time.Duration {
-	now, again := s.clocks(), lookEvery
+	now, again := s.clocks(), checkpoints.LookEvery
 	imports, _ := store.WholeImports(s.store)
 	if now.Era == 0 {
 		return again
@@ -252,7 +244,7 @@ func (s *Service) lookAtLags() time.Duration {
 	for network, shown := range imports {
 		p := s.Partner(network, shown, now.Time)
 		sightings[network] = sighting{now, p, held[network], s.passes(network, pointOf(shown))}
-		if left := dueAfter(shown) + lateAfter - ageOf(p); left > 0 && left < lookEvery {
+		if left := dueAfter(shown) + lateAfter - ageOf(p); left > 0 && left < checkpoints.LookEvery {
 			again = record.Tick
 		}
 	}

@@ -7,10 +7,12 @@ import (
 	"sync"
 	"time"
 
+	"example.org/entente/internal/base/sorted"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/service/past/checkpoints"
 	"example.org/entente/internal/store"
 )
 
@@ -22,7 +24,7 @@ const (
 	probeTimeout = 2 * time.Second
 )
 
-func marksOf(p record.Partition) string { return thingIn(p, "cuts") }
+func marksOf(p record.Partition) string { return checkpoints.ThingIn(p, "cuts") }
 
 // news of a partner tells the journal's keeper when to read what is stored, so that it makes no calls while nothing happens.
 type news struct {
@@ -79,7 +81,7 @@ func (s *Service) tell(ctx context.Context, req lagRequest, parts ...record.Part
 	replicas := table.Layout().Now.Replicas
 	names := slices.Clone(replicas(journalPartition))
 	for _, p := range parts {
-		names = union(names, replicas(p))
+		names = sorted.Union(names, replicas(p))
 	}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
@@ -157,7 +159,7 @@ func (s *Service) mark(ctx context.Context, network string) error {
 		return err
 	}
 	s.lags.with(network, func(l *lag) {
-		if l.news.Marked = true; l.unmarked.compare(at) <= 0 {
+		if l.news.Marked = true; l.unmarked.Compare(at) <= 0 {
 			l.unmarked = Time{}
 		}
 	})
@@ -185,7 +187,7 @@ var marksQuery = store.Query[Since, []Time]{
 				return nil, err
 			}
 			for i := range marks {
-				if at := timeOf(&marks[i]); marks[i].Value.Text == from.Network && at.compare(from.After) >= 0 {
+				if at := checkpoints.TimeOf(&marks[i]); marks[i].Value.Text == from.Network && at.Compare(from.After) >= 0 {
 					dates = append(dates, at)
 				}
 			}

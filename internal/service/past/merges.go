@@ -9,13 +9,14 @@ import (
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/service/past/checkpoints"
 
 	"github.com/zeebo/xxh3"
 )
 
 const mergeFormat = "merge 1"
 
-var mergesThing = thingIn(journalPartition, "merges")
+var mergesThing = checkpoints.ThingIn(journalPartition, "merges")
 
 // A Merge is saved again at each of its three times. Those that are still to come are zero.
 type Merge struct {
@@ -27,7 +28,7 @@ type Merge struct {
 
 // ID returns the merge's name.
 func (m *Merge) ID() string {
-	return fmt.Sprintf("%016x", xxh3.Hash(wire.MustMarshal(Since{m.Network, m.Began})))
+	return fmt.Sprintf("%016x", xxh3.Hash(wire.MustMarshal(Since{Network: m.Network, After: m.Began})))
 }
 
 // Answer returns the merge as readers see it.
@@ -60,7 +61,7 @@ type stage struct {
 }
 
 func (s *Service) readStages(ctx context.Context, stale bool) (all stages, _ answer.Freshness, _ error) {
-	fresh, err := readJournal(ctx, s.store, mergesThing, mergeFormat, stale, func(m Merge, r *record.Record) { all = append(all, stage{m, timeOf(r)}) })
+	fresh, err := readJournal(ctx, s.store, mergesThing, mergeFormat, stale, func(m Merge, r *record.Record) { all = append(all, stage{m, checkpoints.TimeOf(r)}) })
 	return all, fresh, err
 }
 
@@ -77,7 +78,7 @@ func (all stages) merges() []Merge {
 // so once a merge has ended they are those that the journal had then, and its changes stay as they were first listed.
 func (all stages) beside(m Merge) []Merge {
 	if ended := all.savedAt(m); ended != (Time{}) && m.over() {
-		all = slices.DeleteFunc(slices.Clone(all), func(s stage) bool { return s.Network != m.Network && s.saved.compare(ended) > 0 })
+		all = slices.DeleteFunc(slices.Clone(all), func(s stage) bool { return s.Network != m.Network && s.saved.Compare(ended) > 0 })
 	}
 	return all.merges()
 }
@@ -112,20 +113,20 @@ func (s *Service) allMerges(ctx context.Context, stale bool) ([]Merge, answer.Fr
 // entries with several beginnings. The first end stands for all that began before it. Those that began since are one merge.
 func mergesOf(entries []Merge) (all []Merge) {
 	slices.SortFunc(entries, func(a, b Merge) int {
-		return cmp.Or(cmp.Or(a.Ended, endOfTime).compare(cmp.Or(b.Ended, endOfTime)), a.Began.compare(b.Began),
-			a.Linked.compare(b.Linked), cmp.Compare(a.Network, b.Network), cmp.Compare(b.Records, a.Records))
+		return cmp.Or(cmp.Or(a.Ended, checkpoints.EndOfTime).Compare(cmp.Or(b.Ended, checkpoints.EndOfTime)), a.Began.Compare(b.Began),
+			a.Linked.Compare(b.Linked), cmp.Compare(a.Network, b.Network), cmp.Compare(b.Records, a.Records))
 	})
 	last := map[string]int{}
 	for _, m := range entries {
 		switch i, met := last[m.Network]; {
-		case m.over() && m.Ended.compare(m.Began) <= 0: // the next would have its name
-		case !met || all[i].over() && m.Began.compare(all[i].Ended) >= 0:
+		case m.over() && m.Ended.Compare(m.Began) <= 0: // the next would have its name
+		case !met || all[i].over() && m.Began.Compare(all[i].Ended) >= 0:
 			last[m.Network], all = len(all), append(all, m)
 		case !all[i].over() && !all[i].linked():
 			all[i].Linked = m.Linked
 		}
 	}
-	slices.SortStableFunc(all, func(a, b Merge) int { return b.Linked.compare(a.Linked) })
+	slices.SortStableFunc(all, func(a, b Merge) int { return b.Linked.Compare(a.Linked) })
 	return all
 }
 
@@ -137,6 +138,6 @@ func (s *Service) Merges(ctx context.Context, stale bool) ([]Merge, answer.Fresh
 	}
 	rejudged, err := s.rejudged(ctx, stale)
 	return slices.DeleteFunc(all, func(m Merge) bool {
-		return !m.linked() || m.over() && m.Records == 0 && !rejudged[Since{m.Network, m.Began}]
+		return !m.linked() || m.over() && m.Records == 0 && !rejudged[Since{Network: m.Network, After: m.Began}]
 	}), fresh, err
 }

@@ -58,7 +58,7 @@ func TestAMergeIsNotComparedWithTheTimeBeforeTheOneThatItTouches(t *testing.T) {
 	second := Merge{Network: "tessaly", Began: at(30), Linked: at(30), Ended: at(40)}
 	beside := Merge{Network: "aldmoor", Began: at(5), Linked: at(35), Ended: at(50)}
 	without, _ := runningWith(second, second.Ended, []Merge{beside, second, first})
-	if want := []Since{{"aldmoor", at(5)}, {"tessaly", at(30)}}; !slices.Equal(without, want) {
+	if want := []Since{{Network: "aldmoor", After: at(5)}, {Network: "tessaly", After: at(30)}}; !slices.Equal(without, want) {
 		t.Errorf("it is compared without %v, want %v", without, want)
 	}
 }
@@ -79,7 +79,7 @@ func TestAnEndedMergeIsComparedBesideTheSameMerges(t *testing.T) {
 				}
 			}
 		}
-		slices.SortFunc(journal, func(a, b stage) int { return a.saved.compare(b.saved) })
+		slices.SortFunc(journal, func(a, b stage) int { return a.saved.Compare(b.saved) })
 		for i, s := range journal {
 			if !s.over() {
 				continue

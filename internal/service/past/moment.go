@@ -1,13 +1,12 @@
 package past
 
 import (
-	"context"
 	"slices"
 	"sync"
 
 	"example.org/entente/internal/format/checkpoint"
-	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/service/past/checkpoints"
 	"example.org/entente/internal/store"
 )
 
@@ -27,9 +26,9 @@ type moment struct {
 
 const mostMoments = 64
 
-// end returns what a partition held at a When.
-func (s *Service) end(shard store.Shard, w When) (found, error) {
-	f, err := s.find(shard, w.At)
+// End returns what a partition held at a When.
+func (s *Service) End(shard store.Shard, w When) (checkpoints.Found, error) {
+	f, err := s.Find(shard, w.At)
 	if w.Moment != 0 {
 		f.Checkpoint = s.moments.note(w.Moment, shard.Partition, f.Checkpoint)
 	}
@@ -53,39 +52,4 @@ func (all *moments) note(name uint64, p record.Partition, now checkpoint.Checkpo
 		m.held[p] = now
 	}
 	return m.held[p]
-}
-
-// liveStates is statesOf the live picture, which alone has what a summary says. It takes the When of the picture with a merge that goes on.
-// A thing that has had other reports since the moment has the states of its records of then, and is returned among the stirred.
-// So has any that is Grouped, since its other ids may have had some.
-func (s *Service) liveStates(ctx context.Context, shard store.Shard, w When, merges []Since, things, grouped []string) (all []Change, others agreed, stirred []string, _ error) {
-	end, err := s.end(shard, w)
-	if err != nil {
-		return nil, others, nil, err
-	}
-	unseen := shard.Picture.SinceHold(end.Held)
-	if all, others, err = statesOf(shard.Picture, things, grouped); err != nil {
-		return nil, others, nil, err
-	}
-	stirred, err = thingsAround(shard, frontier.Of(shard.Frontier().Minus(end.Held), unseen).Only(func(log frontier.Log) bool {
-		return log.Lane != frontier.Private && !slices.ContainsFunc(merges, func(m Since) bool { return m.Network == log.Origin })
-	}))
-	if stirred = union(stirred, grouped); things != nil {
-		stirred = thingsAmong(stirred, things)
-	}
-	if err != nil || len(stirred) == 0 {
-		return all, others, nil, err
-	}
-	then, _, err := s.rebuild(ctx, shard, w, stirred, thingsAmong(grouped, stirred))
-	if err != nil {
-		return nil, others, nil, err
-	}
-	steady, _, err := statesOf(then, stirred, nil)
-	all = slices.DeleteFunc(all, func(c Change) bool {
-		_, is := slices.BinarySearch(stirred, c.Key.Thing)
-		return is
-	})
-	all = append(all, steady...)
-	slices.SortFunc(all, func(a, b Change) int { return a.Compare(b.Position) })
-	return all, others, stirred, err
 }

@@ -13,25 +13,19 @@
 //	points.go     the journal also has the import points of partitions that did not change
 //	labels.go     a time that is asked for is found among the eras
 //	charter.go    and the journal gives its documents
-//	find.go       a replica finds its partition's last checkpoint before a time
-//	rebuild.go    and judges exactly those records, under the documents of that time
+//	rebuild.go    a replica judges exactly the records of its last checkpoint, under the documents of that time
 //	blurred.go    if its blocks cannot tell those from later ones, their stamps may
 //	groups.go     with those of linked ids and twins
-//	changes.go    a merge's changes are the difference between two such pictures
-//	between.go    as are those between any two times
-//	former.go     the earlier picture lacks the merge's documents too, and
-//	linked.go     in which ids that are one thing count once
+//	comparison.go a merge, or the span between any two times, names two such pictures
+//	former.go     the earlier lacks the merge's documents too
 //	unsure.go     if no checkpoint says just what had come before it, some records are unsure
-//	suppose.go    and their facts are judged with each subset of them
 //	arrivals.go   what came from other networks is what each checkpoint added
-//	bookmark.go   a follower of the change feed names what it has seen by a checkpoint
+//
+// Package checkpoints stores and finds them, and package differences compares two pictures.
 //
 // Invariants:
 //
-//   - No verdict is stored. Checkpoints are private records in the partition that they describe, so
-//     they are replicated, moved and backed up with it, and never cross a link.
-//   - A checkpoint's time is read after its ranges, so nothing in it came later.
-//   - Its stamp begins at a time before which all that a majority held is in earlier checkpoints. One replica's own logs cannot show that.
+//   - No verdict is stored.
 //   - A past picture has exactly the records of its checkpoint, or the replica refuses. If all do, it is unsure.
 //   - An idle network writes nothing here, and makes no calls.
 package past
@@ -50,17 +44,16 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/service/past/checkpoints"
 	"example.org/entente/internal/service/spelling"
 	"example.org/entente/internal/store"
 )
 
-const (
-	lookEvery   = time.Second
-	callTimeout = 10 * time.Second
-)
-
 // A Service is one store's. It is safe for concurrent use.
 type Service struct {
+	// MayHaveChanged says whether what a When leaves out may have changed some fact. It must be set before Run.
+	MayHaveChanged func(context.Context, When) bool
+
 	// recordedUntil has, for each partition, a time before which a majority held no more than its checkpoints say.
 	recordedUntil [record.Partitions]atomic.Pointer[Time]
 	lastDated     atomic.Pointer[Time] // the date of the last checkpoint that this store made
@@ -74,9 +67,7 @@ type Service struct {
 	snapshots snapshots
 	inbox     inbox
 	wake      host.Signal // there are snapshots to save, or marks to read
-	changes   changeCache
 	moments   moments
-	bookmarks bookmarks
 	pace      pace
 	replays   *semaphore.Weighted
 }
@@ -86,7 +77,7 @@ func New(s *store.Store, speller *spelling.Speller) *Service {
 	service := &Service{
 		store: s, speller: speller, opened: baselineOf(s), lacks: lacks{started: time.Now()},
 		lags: lags{of: map[string]*lag{}}, inbox: inbox{unread: map[string]news{}},
-		changes: newChangeCache(s), replays: semaphore.NewWeighted(replaysAtOnce(s.Budget)),
+		replays: semaphore.NewWeighted(replaysAtOnce(s.Budget)),
 	}
 	service.lastDated.Store(new(Time))
 	return service
@@ -99,8 +90,6 @@ func (s *Service) Register(home *http.ServeMux) {
 	callLag.Handle(home, peers.FromStore(s.serveLag))
 	marksQuery.Register(s.store, home)
 	s.importedQuery().Register(s.store, home)
-	s.changedQuery().Register(s.store, home)
-	s.reportedQuery().Register(s.store, home)
 	s.lackedQuery().Register(s.store, home)
 	s.heldQuery().Register(s.store, home)
 	s.membersQuery().Register(s.store, home)
@@ -116,7 +105,7 @@ func (s *Service) Run(ctx context.Context) {
 	beside.Go(func() { s.markLags(ctx) })
 	r := &recorder{Service: s}
 	var k *keeper
-	for wake := s.wake.Wait(); host.Pause(ctx, lookEvery, wake); {
+	for wake := s.wake.Wait(); host.Pause(ctx, checkpoints.LookEvery, wake); {
 		wake = s.wake.Wait()
 		led := s.store.LedShards()
 		s.pace.sample(led)
@@ -127,7 +116,7 @@ func (s *Service) Run(ctx context.Context) {
 			k = &keeper{recorder: r}
 		}
 		for _, look := range []func(context.Context, []store.Shard) error{r.look, k.look} {
-			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			ctx, cancel := context.WithTimeout(ctx, checkpoints.CallTimeout)
 			if err := look(ctx, led); err != nil {
 				s.store.Log.Debug("save checkpoints", "error", err)
 			}
@@ -144,18 +133,6 @@ func leads(led []store.Shard, p record.Partition) bool {
 	}
 	return false
 }
-
-// A Time is one on this network's own timeline.
-type Time struct {
-	_   struct{} `cbor:",toarray"`
-	Era record.Era
-	MS  int64
-}
-
-// Label returns the time to show for it.
-func (t Time) Label() time.Time { return t.Era.Label(time.Duration(t.MS) * time.Millisecond) }
-
-func (t Time) compare(u Time) int { return cmp.Or(cmp.Compare(t.Era, u.Era), cmp.Compare(t.MS, u.MS)) }
 
 // Instant returns a time among those of all networks.
 func (s *Service) Instant(t Time) timeline.Instant {
@@ -200,21 +177,13 @@ func tellerOf(network, store string) *record.Teller {
 	return record.Intern(network, store, record.CheckpointBoot, "", "")
 }
 
-// timeOf returns the time by which all that an entry tells of had come.
-func timeOf(r *record.Record) Time {
-	return Time{Era: r.Stamp.Era, MS: int64(r.Stamp.Latest) * timeline.TickMS}
-}
-
-// mayPrecede reports whether some of what an entry tells of may have come before a time.
-func mayPrecede(r *record.Record, t Time) bool {
-	return r.Stamp.Earliest == record.NoEarliest || Time{Era: r.Stamp.Era, MS: int64(r.Stamp.Earliest) * timeline.TickMS}.compare(t) < 0
-}
-
-func byTime(a, b record.Record) int {
-	return cmp.Or(timeOf(&a).compare(timeOf(&b)), cmp.Compare(a.Seq, b.Seq))
-}
-
 // FirstReplica names the store to ask first about a partition's past, so that the work is shared and its results are found again.
 func (s *Service) FirstReplica(p record.Partition) string {
 	return cmp.Or(s.store.Board.State().Map(s.store.Identity.Network).Replicas(p)...)
 }
+
+// A Time is one on this network's own timeline.
+type Time = checkpoints.Time
+
+// Since is all of a network's records and documents that came after a time.
+type Since = checkpoints.Since

@@ -14,6 +14,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/watermark"
+	"example.org/entente/internal/service/past/checkpoints"
 	"example.org/entente/internal/store"
 )
 
@@ -22,7 +23,7 @@ import (
 
 const pointsFormat = "points 1"
 
-var pointsThing = thingIn(journalPartition, "points")
+var pointsThing = checkpoints.ThingIn(journalPartition, "points")
 
 // Points are import points, by network.
 type Points = map[string]watermark.Point
@@ -57,8 +58,8 @@ func (r *recorder) notePoints(ctx context.Context, all Reading) error {
 // readingAt returns the journal's last by a time, and the points of its next, if any.
 func (s *Service) readingAt(ctx context.Context, t Time, stale bool) (last Reading, next Points, _ error) {
 	_, err := readJournal(ctx, s.store, pointsThing, pointsFormat, stale, func(points Points, r *record.Record) {
-		if timeOf(r).compare(t) <= 0 {
-			last = Reading{timeOf(r), points}
+		if checkpoints.TimeOf(r).Compare(t) <= 0 {
+			last = Reading{checkpoints.TimeOf(r), points}
 		} else if next == nil {
 			next = points
 		}
@@ -75,9 +76,9 @@ func (s *Service) flowingAt(ctx context.Context, w When, next Points) (Points, e
 	merges, _, err := s.allMerges(ctx, w.Stale)
 	flowing, then := Points{}, s.Instant(w.At)
 	for network, noted := range w.Noted.Points {
-		ms, related := s.store.Keeper.Order().Floor(then.EraKey, then.MS-(stalledAfter+callTimeout).Milliseconds(), timeline.EraKey{Network: network, Era: noted.Era})
+		ms, related := s.store.Keeper.Order().Floor(then.EraKey, then.MS-(stalledAfter+checkpoints.CallTimeout).Milliseconds(), timeline.EraKey{Network: network, Era: noted.Era})
 		if related && ms > noted.MS && !s.mayHaveLagged(network, w.At) && !slices.ContainsFunc(merges, func(m Merge) bool {
-			return m.Network == network && m.Began.compare(w.At) <= 0 && (!m.over() || !longAfter(w.At, m.Ended))
+			return m.Network == network && m.Began.Compare(w.At) <= 0 && (!m.over() || !checkpoints.LongAfter(w.At, m.Ended))
 		}) {
 			point := watermark.Point{Era: noted.Era, MS: ms}
 			flowing[network] = watermark.Line{Order: s.store.Keeper.Order(), Origin: network}.Shared(point, cmp.Or(next[network], point))
@@ -88,10 +89,10 @@ func (s *Service) flowingAt(ctx context.Context, w When, next Points) (Points, e
 
 // pointsAt returns a partition's import points, given its checkpoint. One that stayed quiet has noted none for long.
 // It had come as far as the journal's, if all that came next had been saved later.
-func (s *Service) pointsAt(shard store.Shard, w When, f found) Points {
+func (s *Service) pointsAt(shard store.Shard, w When, f checkpoints.Found) Points {
 	points := Points{}
-	maps.Copy(points, Reading{f.at, f.Imports}.orLater(w.Noted).Points)
-	next := f.next
+	maps.Copy(points, Reading{f.At, f.Imports}.orLater(w.Noted).Points)
+	next := f.Next
 	if next == nil && len(w.Flowing) > 0 {
 		imports := pointsOf(store.ImportsOf(s.store, shard.Partition)) // before the ranges
 		next = &checkpoint.Checkpoint{Imports: imports, Held: shard.Frontier()}
@@ -100,13 +101,13 @@ func (s *Service) pointsAt(shard store.Shard, w When, f found) Points {
 		line := watermark.Line{Order: s.store.Keeper.Order(), Origin: network}
 		point = line.Shared(point, next.Imports[network])
 		came := next.Held.Only(func(log frontier.Log) bool { return log.Origin == network }).Minus(f.Held)
-		if line.Covers(points[network], point) || frontier.Count(came) > recordsPerCheckpoint {
+		if line.Covers(points[network], point) || frontier.Count(came) > checkpoints.RecordsPerCheckpoint {
 			continue
 		}
 		around, err := shard.Around(frontier.Of(came))
 		if err == nil {
-			err = eachRecord(shard, around, nil, func(r *record.Record) {
-				point = line.Shared(point, watermark.Point{Era: r.Stamp.Era, MS: timeOf(r).MS - lookEvery.Milliseconds()})
+			err = checkpoints.EachRecord(shard, around, nil, func(r *record.Record) {
+				point = line.Shared(point, watermark.Point{Era: r.Stamp.Era, MS: checkpoints.TimeOf(r).MS - checkpoints.LookEvery.Milliseconds()})
 			})
 		}
 		if err == nil && line.Covers(point, points[network]) {
@@ -118,7 +119,7 @@ func (s *Service) pointsAt(shard store.Shard, w When, f found) Points {
 
 // orLater returns the later of two readings. That need not be the further, since a loss takes points back.
 func (a Reading) orLater(b Reading) Reading {
-	if b.At.compare(a.At) > 0 {
+	if b.At.Compare(a.At) > 0 {
 		return b
 	}
 	return a

@@ -10,6 +10,7 @@ import (
 
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/service/past/checkpoints"
 	"example.org/entente/internal/store"
 )
 
@@ -55,12 +56,12 @@ type pace struct {
 type flow struct{ Records, Seconds float64 }
 
 // rate is in records a second.
-func (f flow) rate() float64 { return f.Records / max(f.Seconds, lookEvery.Seconds()) }
+func (f flow) rate() float64 { return f.Records / max(f.Seconds, checkpoints.LookEvery.Seconds()) }
 
 // after returns the flow when some more records have come in some more time. The first count as a look's worth, however lately they came.
 func (f flow) after(records float64, elapsed time.Duration) flow {
 	if f == (flow{}) {
-		elapsed = max(elapsed, lookEvery)
+		elapsed = max(elapsed, checkpoints.LookEvery)
 	}
 	fade := math.Exp(-elapsed.Seconds() / rateMemory.Seconds())
 	return flow{f.Records*fade + records, f.Seconds*fade + elapsed.Seconds()}
@@ -137,7 +138,7 @@ func (s *Service) Progress(ctx context.Context) map[string]Progress {
 		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 		defer cancel()
-		replies, _, err := s.progressQuery().AskAt(ctx, s.store, s.FirstReplica, nil, true, struct{}{})
+		replies, _, err := s.progressQuery().AskWith(ctx, s.store, nil, store.ReadOptions{Stale: true, Prefer: s.FirstReplica}, struct{}{})
 		if p.asked, p.last = time.Now(), nil; err == nil {
 			p.last = sum(replies)
 		}

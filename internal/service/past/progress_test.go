@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"example.org/entente/internal/service/past/checkpoints"
 )
 
 // One link brings pieces of uneven sizes to any of several stores, each of which looks once a second.
@@ -23,7 +25,7 @@ func TestTheTimeLeftIsThatOfTheWholeNetwork(t *testing.T) {
 			stores[i].looked = at
 		}
 		for i := range stores {
-			stores[i].looked = -time.Duration(rng.Int64N(int64(lookEvery)))
+			stores[i].looked = -time.Duration(rng.Int64N(int64(checkpoints.LookEvery)))
 		}
 		var now time.Duration
 		toCome := int64(backlog)
@@ -31,8 +33,8 @@ func TestTheTimeLeftIsThatOfTheWholeNetwork(t *testing.T) {
 			piece := 500 + rng.Int64N(2500)
 			now += time.Duration(piece) * time.Second / perSecond
 			for i := range stores {
-				for stores[i].looked+lookEvery < now {
-					look(i, stores[i].looked+lookEvery)
+				for stores[i].looked+checkpoints.LookEvery < now {
+					look(i, stores[i].looked+checkpoints.LookEvery)
 				}
 			}
 			toCome -= piece

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
-	"strings"
 	"time"
 
 	"example.org/entente/internal/format/answer"
@@ -16,6 +14,7 @@ import (
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/budget"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/service/past/checkpoints"
 	"example.org/entente/internal/storage/logstore"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
@@ -41,12 +40,6 @@ type When struct {
 	Unsure  bool   `cbor:",omitempty"` // some of the documents that then made the policy are gone
 	Rough   bool   `cbor:",omitempty"` // see Roughly
 	Moment  uint64 `cbor:",omitempty"` // names one comparison of a merge that goes on
-}
-
-// Since is all of a network's records and documents that came after a time.
-type Since struct {
-	Network string
-	After   Time
 }
 
 // Resolve returns the When of a label on this network's timeline, its documents, and the label of an answer from it.
@@ -93,7 +86,7 @@ func (s *Service) Policy(ctx context.Context, w When) (_ *verdict.Policy, err er
 			return nil, fmt.Errorf("%w: the policy changed during the read", rpc.ErrUnavailable)
 		}
 	}
-	f, err := s.formerOf(ctx, w, c.Policy)
+	f, err := s.FormerOf(ctx, w, c.Policy)
 	return f.Policy, err
 }
 
@@ -102,7 +95,7 @@ type Label struct {
 	Known   answer.Known
 	Imports Points
 
-	guessed []string // the things whose records of that time could not be told from later ones
+	Guessed []string `cbor:"-"` // the things whose records of that time could not be told from later ones
 }
 
 // rebuildAlone is Rebuild, with each thing judged by itself.
@@ -119,7 +112,7 @@ func (s *Service) rebuildAlone(ctx context.Context, shard store.Shard, w When, t
 	if err != nil {
 		return nil, label, err
 	}
-	then := s.pictureOf(shard.Partition, excerpts, things, policy).At(s.Instant(w.At))
+	then := s.PictureOf(shard.Partition, excerpts, things, policy).At(s.Instant(w.At))
 	then.Pull()
 	return then, label, nil
 }
@@ -129,8 +122,8 @@ func replaysAtOnce(b *budget.Budget) int64 {
 	return max(1, min(b.Limit()/(256<<20), int64(runtime.GOMAXPROCS(0))))
 }
 
-// pictureOf returns one in memory.
-func (s *Service) pictureOf(p record.Partition, excerpts []logstore.Excerpt, things []string, policy *verdict.Policy) *picture.Partition {
+// PictureOf returns one in memory.
+func (s *Service) PictureOf(p record.Partition, excerpts []logstore.Excerpt, things []string, policy *verdict.Policy) *picture.Partition {
 	return picture.Open(picture.Config{Logs: logsOf(excerpts, things), Limits: s.store.PictureLimits.Scaled(s.store.Budget.Scale)}, policy).Partition(p)
 }
 
@@ -178,36 +171,36 @@ func (s *Service) label(fresh answer.Freshness, w When, known *answer.Known, lab
 
 // Excerpts returns the records from which Rebuild makes its picture.
 func (s *Service) Excerpts(shard store.Shard, w When, things []string) (excerpts []logstore.Excerpt, label Label, err error) {
-	f, err := s.end(shard, w)
+	f, err := s.End(shard, w)
 	if err != nil {
 		return nil, label, err
 	}
-	held, _, err := without(shard, restsOn(f.Checkpoint), w.Without)
+	held, _, err := checkpoints.Without(shard, checkpoints.RestsOn(f.Checkpoint), w.Without)
 	if err != nil {
 		return nil, label, err
 	}
 	if excerpts, err = shard.Excerpts(held, things); errors.Is(err, logstore.ErrInexact) {
-		excerpts, label.guessed, err = s.excerptsByStamps(shard, w, held, things)
+		excerpts, label.Guessed, err = s.excerptsByStamps(shard, w, held, things)
 	}
 	if err != nil {
-		return nil, label, whyInexact(shard, f.Summarised, err)
+		return nil, label, WhyInexact(shard, f.Summarised, err)
 	}
 	if len(w.Undated) > 0 {
 		more, err := s.undated(shard, w, f, things)
 		if excerpts = append(excerpts, more...); err != nil {
-			return nil, label, whyInexact(shard, nil, err)
+			return nil, label, WhyInexact(shard, nil, err)
 		}
 	}
-	unsure := f.Partial || len(label.guessed) > 0 || len(f.maybe) > 0 && s.mayHaveCome(shard, f.maybe, things, w.At)
+	unsure := f.Partial || len(label.Guessed) > 0 || len(f.Maybe) > 0 && s.mayHaveCome(shard, f.Maybe, things, w.At)
 	label.Known, label.Imports = answer.Known{At: w.At.Label(), Summary: len(f.Summarised) > 0, Unsure: unsure}, s.pointsAt(shard, w, f)
-	if f.at != (Time{}) {
-		label.Known.Checkpoint = new(f.at.Label())
+	if f.At != (Time{}) {
+		label.Known.Checkpoint = new(f.At.Label())
 	}
 	return excerpts, label, nil
 }
 
-// whyInexact says why, if an error means that a replica cannot give exactly some records.
-func whyInexact(shard store.Shard, summarised []frontier.Span, err error) error {
+// WhyInexact says why, if an error means that a replica cannot give exactly some records.
+func WhyInexact(shard store.Shard, summarised []frontier.Span, err error) error {
 	if !errors.Is(err, logstore.ErrInexact) {
 		return err
 	}
@@ -218,50 +211,17 @@ func whyInexact(shard store.Shard, summarised []frontier.Span, err error) error 
 	return fmt.Errorf("%w: %s cannot rebuild the picture of that time: %s", rpc.ErrUnavailable, shard.Store, why)
 }
 
-// find also allows for what has come since the last checkpoint. For endOfTime it returns what is held now.
-func (s *Service) find(shard store.Shard, t Time) (found, error) {
+// Find also allows for what has come since the last checkpoint. For EndOfTime it returns what is held now.
+func (s *Service) Find(shard store.Shard, t Time) (checkpoints.Found, error) {
 	now := store.CheckpointOf(s.store, shard.Partition)
-	if t == endOfTime {
-		return found{Checkpoint: now}, nil
+	if t == checkpoints.EndOfTime {
+		return checkpoints.Found{Checkpoint: now}, nil
 	}
-	f, err := find(shard, t)
-	if lately := s.lately(); !f.closed && (f.next != nil || lately.Era != t.Era || lately.MS-t.MS < 2*coarse.every.Milliseconds()) {
-		f.allow(now)
+	f, err := checkpoints.Find(shard, t)
+	if lately := s.lately(); !f.Closed && (f.Next != nil || lately.Era != t.Era || lately.MS-t.MS < 2*checkpoints.LongestGap.Milliseconds()) {
+		f.Allow(now)
 	}
 	return f, err
-}
-
-// without divides a frontier into what some merges did not bring, and what they did.
-func without(shard store.Shard, held frontier.Frontier, merges []Since) (kept, brought frontier.Frontier, _ error) {
-	for _, m := range merges {
-		before, err := find(shard, m.After)
-		if err != nil {
-			return nil, nil, err
-		}
-		brought = brought.Plus(held.Only(func(log frontier.Log) bool { return log.Origin == m.Network }).Minus(restsOn(before.Checkpoint))...)
-	}
-	return frontier.Of(held.Minus(brought)), brought, nil
-}
-
-// thingsIn returns, in order, the things that some records are about. If among is not nil, it looks only for those.
-func thingsIn(shard store.Shard, held frontier.Frontier, among []string) ([]string, error) {
-	excerpts, err := shard.Excerpts(held, among)
-	if err != nil {
-		return nil, err
-	}
-	return thingsOf(excerpts)
-}
-
-func thingsOf(excerpts []logstore.Excerpt) (_ []string, err error) {
-	things := []string{}
-	for i := 0; i < len(excerpts) && err == nil; i++ {
-		err = excerpts[i].Things(func(run []record.Record) bool {
-			things = append(things, strings.Clone(run[0].Thing))
-			return true
-		})
-	}
-	slices.Sort(things)
-	return slices.Compact(things), err
 }
 
 // excerptLogs give a picture each excerpt as one block. Their positions are made up, since a picture only counts them.

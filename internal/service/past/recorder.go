@@ -4,14 +4,13 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
-	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/format/checkpoint"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/service/past/checkpoints"
 	"example.org/entente/internal/store"
 )
 
@@ -28,11 +27,8 @@ type recording struct {
 	at        Time                   // its date
 	unchanged frontier.Frontier      // the last that was found to add nothing to it
 	since     Time                   // all that a majority held before then is in some checkpoint
-	allowance allowance
-
-	chain checkpoint.Chain
-	thing string // of the chain
-	stem  stem   // for its first chain
+	allowance checkpoints.Allowance
+	chain     checkpoints.Writer
 }
 
 func alike(a, b *checkpoint.Checkpoint) bool {
@@ -57,12 +53,12 @@ func (r *recorder) look(ctx context.Context, led []store.Shard) error {
 		case len(r.snapshots.waiting(shard.Partition, func(c *snapshot) bool { return alike(&c.Checkpoint, last) })) > 0:
 			due = append(due, shard.Partition)
 		case next == last || alike(next, last):
-			if until.compare(p.since) > 0 {
+			if until.Compare(p.since) > 0 {
 				p.since = until
 				r.recordedUntil[shard.Partition].Store(&until)
 			}
 			p.unchanged = held
-		case now.Era != 0 && !unsettled && p.allowance.allows(now, frontier.Count(restsOn(*next).Minus(restsOn(*last)))):
+		case now.Era != 0 && !unsettled && p.allowance.Allows(now, frontier.Count(checkpoints.RestsOn(*next).Minus(checkpoints.RestsOn(*last)))):
 			due = append(due, shard.Partition)
 		default:
 			p.unchanged = nil
@@ -89,8 +85,8 @@ type holding struct {
 	// Baseline is what it held when the network Resumed, unless a checkpoint says so.
 	Baseline *checkpoint.Checkpoint
 	Resumed  Time
-	Since    *Time `cbor:",omitempty"` // see Service.recordedUntil
-	Stem     *stem `cbor:",omitempty"` // if it has been compared, and has a chain
+	Since    *Time             `cbor:",omitempty"` // see Service.recordedUntil
+	Stem     *checkpoints.Stem `cbor:",omitempty"` // if it has been compared, and has a chain
 }
 
 // heldQuery compares the partitions that it is given with their last checkpoints.
@@ -110,12 +106,12 @@ func (s *Service) heldQuery() store.Query[[]record.Partition, map[record.Partiti
 					if h.Resumed, err = resumed(); err != nil {
 						return nil, err
 					}
-					last, err := find(shard, endOfTime)
+					last, err := checkpoints.Find(shard, checkpoints.EndOfTime)
 					if h.Recorded = err == nil && alike(&last.Checkpoint, &h.Checkpoint); err == nil && !h.Recorded {
 						h.Baseline = s.opened.at(h.Resumed, shard.Partition, last)
 					}
-					if err == nil && last.newest != nil {
-						h.Stem = new(last.newest.stem())
+					if err == nil {
+						h.Stem = last.Stem()
 					}
 				}
 				all[shard.Partition] = h
@@ -136,25 +132,25 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 		}
 	}
 	asked := r.lately() // whatever the replies lack came later
-	replies, fresh, err := r.heldQuery().AskAt(ctx, r.store, r.FirstReplica, parts, false, unknown)
+	replies, fresh, err := r.heldQuery().AskWith(ctx, r.store, parts, store.ReadOptions{Prefer: r.FirstReplica}, unknown)
 	if err == nil {
 		at, err = r.now(ctx)
 	}
 	if err != nil {
 		return at, err
 	}
-	imports, undated := pointsOf(fresh.Imports), asked.Era != 0 && longAfter(at, asked) || r.unsettled()
+	imports, undated := pointsOf(fresh.Imports), asked.Era != 0 && checkpoints.LongAfter(at, asked) || r.unsettled()
 	var saved [record.Partitions][]snapshot
 	var records []record.Record
 	var since [record.Partitions]Time
 	for _, reply := range replies {
 		for _, p := range slices.Sorted(maps.Keys(reply)) {
 			h := reply[p]
-			if h.Since != nil && h.Since.compare(r.partitions[p].since) > 0 {
+			if h.Since != nil && h.Since.Compare(r.partitions[p].since) > 0 {
 				r.partitions[p].since = *h.Since
 			}
 			if h.Stem != nil {
-				r.partitions[p].stem = *h.Stem
+				r.partitions[p].chain.Stem = *h.Stem
 			}
 			if h.Baseline != nil {
 				h.Baseline.Held, r.partitions[p].since = frontier.Of(h.Baseline.Held.Spans()), Time{}
@@ -164,7 +160,7 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 			h.Held, h.Imports = frontier.Of(h.Held.Spans()), imports
 			since[p], saved[p] = r.partitions[p].since, r.snapshots.waiting(p, nil)
 			for _, c := range saved[p] {
-				if kept, taken := &r.partitions[p], c.dated(at); !h.Recorded && kept.at.compare(taken) <= 0 {
+				if kept, taken := &r.partitions[p], c.dated(at); !h.Recorded && kept.at.Compare(taken) <= 0 {
 					records = append(records, r.extend(p, holding{Checkpoint: c.within(&h.Checkpoint, orEmpty(kept.last))}, taken)...)
 				}
 			}
@@ -204,21 +200,11 @@ func (r *recorder) extend(partition record.Partition, h holding, at Time) (recor
 	if p.last, p.unchanged = &h.Checkpoint, nil; h.Recorded || last != nil && alike(last, p.last) {
 		return nil
 	}
-	if p.chain.Len() == 0 || p.chain.Full() || len(last.Held.Minus(h.Held)) > 0 {
-		id := rand.Uint64() >> 1
-		format, begins := chainFormat, []byte(nil)
-		chain, branched := p.stem.branch(&h.Checkpoint)
-		if branched {
-			format, begins = branchFormat, wire.MustMarshal(p.stem.Descent)
-		}
-		p.chain, p.thing, p.stem = chain, chainThing(partition, id), stem{}
-		records = append(records, r.entry(indexOf(partition), format, id, begins, p.since, at))
-	}
 	p.at = at
 	r.lastDated.Store(new(later(at, *r.lastDated.Load())))
-	step := p.chain.Step(h.Checkpoint)
-	records = append(records, r.entry(p.thing, stepFormat, uint64(p.chain.Len()), step, p.since, at))
-	_, _ = p.chain.Apply(step) // it was made for this chain
-	p.allowance.spend(at, frontier.Count(restsOn(h.Checkpoint).Minus(restsOn(*orEmpty(last)))))
+	p.chain.Add(partition, &h.Checkpoint, last == nil || len(last.Held.Minus(h.Held)) > 0, func(thing, format string, seq uint64, value []byte) {
+		records = append(records, r.entry(thing, format, seq, value, p.since, at))
+	})
+	p.allowance.Spend(at, frontier.Count(checkpoints.RestsOn(h.Checkpoint).Minus(checkpoints.RestsOn(*orEmpty(last)))))
 	return records
 }

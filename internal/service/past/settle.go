@@ -9,6 +9,7 @@ import (
 
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/service/past/checkpoints"
 	"example.org/entente/internal/store"
 )
 
@@ -111,15 +112,15 @@ func (k *keeper) takeOver(ctx context.Context) error {
 
 // firstStart returns when the stores first started together since a merge ended, or zero. No store saw whether a partner lagged until then.
 func (s *Service) firstStart(ended, now Time) (first Time) {
-	if start := s.resumed(now); start.compare(ended) > 0 {
+	if start := s.resumed(now); start.Compare(ended) > 0 {
 		first = start
 	}
 	for _, gap := range s.store.Keeper.Order().Gaps(s.store.Identity.Network) {
 		// A long run before the first merge was that of a release which listed none.
-		if (ended == Time{} && gap.From.MS > callTimeout.Milliseconds()) || gap.From.Era <= ended.Era {
+		if (ended == Time{} && gap.From.MS > checkpoints.CallTimeout.Milliseconds()) || gap.From.Era <= ended.Era {
 			break
 		}
-		if start := s.resumed(Time{Era: gap.From.Era, MS: gap.From.MS}); start.compare(ended) > 0 {
+		if start := s.resumed(Time{Era: gap.From.Era, MS: gap.From.MS}); start.Compare(ended) > 0 {
 			first = start
 		}
 	}
@@ -138,7 +139,7 @@ func (k *keeper) reread(ctx context.Context) error {
 		l := journal[m.Network]
 		if !m.over() {
 			l.open = m
-		} else if m.Ended.compare(l.ended) > 0 {
+		} else if m.Ended.Compare(l.ended) > 0 {
 			l.ended = m.Ended
 		}
 		journal[m.Network] = l
@@ -151,11 +152,11 @@ func (k *keeper) reread(ctx context.Context) error {
 
 // bounds returns when the merge after the last ended one began, and the mark that ends it. Either may be zero.
 func (a *account) bounds() (began, next Time) {
-	since := slices.DeleteFunc(append([]Time{a.start}, a.marks...), func(t Time) bool { return t == Time{} || t.compare(a.ended) < 0 })
+	since := slices.DeleteFunc(append([]Time{a.start}, a.marks...), func(t Time) bool { return t == Time{} || t.Compare(a.ended) < 0 })
 	if began = a.open.Began; !a.merging() && len(since) > 0 {
-		began = slices.MinFunc(since, Time.compare)
+		began = slices.MinFunc(since, Time.Compare)
 	}
-	if i := slices.IndexFunc(a.marks, func(t Time) bool { return t.compare(began) > 0 }); i >= 0 && began != (Time{}) {
+	if i := slices.IndexFunc(a.marks, func(t Time) bool { return t.Compare(began) > 0 }); i >= 0 && began != (Time{}) {
 		next = a.marks[i]
 	}
 	return began, next
@@ -170,11 +171,11 @@ func (k *keeper) settle(ctx context.Context, network string, a *account) error {
 	var seen lag
 	k.lags.with(network, func(l *lag) { seen = *l })
 	if a.news.Marked || a.merging() && seen.current.Lasts {
-		marks, _, err := marksQuery.AskAt(ctx, k.store, k.FirstReplica, nil, false, Since{network, a.ended})
+		marks, _, err := marksQuery.AskWith(ctx, k.store, nil, store.ReadOptions{Prefer: k.FirstReplica}, Since{Network: network, After: a.ended})
 		if err != nil {
 			return err
 		}
-		a.marks, a.news.Marked = slices.SortedFunc(slices.Values(slices.Concat(marks...)), Time.compare), false
+		a.marks, a.news.Marked = slices.SortedFunc(slices.Values(slices.Concat(marks...)), Time.Compare), false
 	}
 	down := cutOff(seen.last.Import)
 	for {
@@ -217,7 +218,7 @@ func (k *keeper) settle(ctx context.Context, network string, a *account) error {
 
 // hasReturned reports whether a partner's link has come up since a time.
 func (l *lag) hasReturned(since Time) bool {
-	return !cutOff(l.last.Import) && l.down.compare(since) >= 0
+	return !cutOff(l.last.Import) && l.down.Compare(since) >= 0
 }
 
 // following returns the merge that begins where another ends. It is saved with that end, so that no reader finds all merges ended while a backlog comes.
@@ -233,11 +234,11 @@ func (k *keeper) following(a *account, at Time, seen *lag) Merge {
 // A link that stays up shows nothing, since the stores behind it may be dead.
 func (k *keeper) link(ctx context.Context, a *account, seen *lag) error {
 	m := a.open
-	if !m.linked() && !seen.hasReturned(m.Began) && k.documents.rejudging[m.Network].compare(m.Began) <= 0 {
+	if !m.linked() && !seen.hasReturned(m.Began) && k.documents.rejudging[m.Network].Compare(m.Began) <= 0 {
 		if !a.news.Came {
 			return nil
 		}
-		brought, err := k.recordsOf(ctx, &m, endOfTime, false, false)
+		brought, err := k.recordsOf(ctx, &m, checkpoints.EndOfTime, false, false)
 		if a.news.Came = err != nil; brought == 0 || err != nil {
 			return err
 		}
@@ -258,7 +259,7 @@ func (k *keeper) end(ctx context.Context, a *account, current span) error {
 		return err
 	}
 	at, err := k.record(ctx, nil)
-	if err != nil || at.compare(a.open.Began) <= 0 {
+	if err != nil || at.Compare(a.open.Began) <= 0 {
 		return err
 	}
 	if !current.Lasts {
@@ -282,7 +283,7 @@ func (k *keeper) stillCurrent(network string, current span, at Time) (still bool
 
 func (k *keeper) endAt(ctx context.Context, a *account, at Time, next ...Merge) (err error) {
 	m := a.open
-	m.Linked, m.Ended = slices.MinFunc([]Time{cmp.Or(m.Linked, at), at}, Time.compare), at
+	m.Linked, m.Ended = slices.MinFunc([]Time{cmp.Or(m.Linked, at), at}, Time.Compare), at
 	if m.Records, err = k.recordsOf(ctx, &m, at, true, len(next) > 0); err == nil && m.Records == 0 {
 		err = k.noteDocuments(ctx, &m)
 	}

@@ -10,6 +10,7 @@ import (
 	"example.org/entente/internal/format/checkpoint"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/service/past/checkpoints"
 	"example.org/entente/internal/store"
 )
 
@@ -47,9 +48,9 @@ func (s *Service) survey(led []store.Shard, now clocks, imports map[string]answe
 	return v
 }
 
-// keptUp reports whether a replica has all that is in any checkpoint, but for those that find joins with one of the present.
+// keptUp reports whether a replica has all that is in any checkpoint, but for those that Find joins with one of the present.
 func (s *Service) keptUp(p record.Partition, now clocks) bool {
-	return !longAfter(Time{Era: now.Era, MS: now.MS + callTimeout.Milliseconds()/2}, s.caughtUp(p))
+	return !checkpoints.LongAfter(Time{Era: now.Era, MS: now.MS + checkpoints.CallTimeout.Milliseconds()/2}, s.caughtUp(p))
 }
 
 func (v *survey) usable() bool { return v.Era != 0 && (v.led == 0 || len(v.held) > 0) }
@@ -67,7 +68,7 @@ func (s *Service) snapshotSource(last, present survey) survey {
 	}
 	imported := store.LastImport(s.store)
 	at := later(last.Time, later(tickFrom(imported), *s.lastDated.Load()))
-	if !last.usable() || at.Era != last.Era || at.MS-last.MS > callTimeout.Milliseconds()/2 || store.HoldsSummaries(s.store) {
+	if !last.usable() || at.Era != last.Era || at.MS-last.MS > checkpoints.CallTimeout.Milliseconds()/2 || store.HoldsSummaries(s.store) {
 		return survey{}
 	}
 	last.clocks, last.former = clocks{at, present.own}, true
@@ -85,7 +86,7 @@ func (s *Service) takeSnapshots(source survey) {
 		}
 		taken[p] = c
 	}
-	if source.former && tickFrom(store.LastImport(s.store)).compare(source.Time) > 0 {
+	if source.former && tickFrom(store.LastImport(s.store)).Compare(source.Time) > 0 {
 		return
 	}
 	s.snapshots.mu.Lock()
@@ -100,14 +101,16 @@ func (s *Service) takeSnapshots(source survey) {
 func (all *snapshots) waiting(p record.Partition, done func(*snapshot) bool) []snapshot {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	all.of[p] = slices.DeleteFunc(all.of[p], func(c snapshot) bool { return time.Since(c.at.own) > callTimeout || done != nil && done(&c) })
+	all.of[p] = slices.DeleteFunc(all.of[p], func(c snapshot) bool {
+		return time.Since(c.at.own) > checkpoints.CallTimeout || done != nil && done(&c)
+	})
 	return slices.Clone(all.of[p])
 }
 
 // dated returns when a snapshot was taken, given the agreed time.
 func (c *snapshot) dated(now Time) Time {
 	then := Time{Era: now.Era, MS: now.MS - time.Since(c.at.own).Truncate(record.Tick).Milliseconds()}
-	if c.at.noLaterThan(then) != c.at.Time {
+	if c.at.NoLaterThan(then) != c.at.Time {
 		return then
 	}
 	return c.at.Time
@@ -138,9 +141,9 @@ func baselineOf(s *store.Store) *baseline {
 }
 
 // at returns what a partition held when the network resumed. It is nil if that adds nothing to its last checkpoint, or if this store has run since.
-func (b *baseline) at(resumed Time, p record.Partition, last found) *checkpoint.Checkpoint {
+func (b *baseline) at(resumed Time, p record.Partition, last checkpoints.Found) *checkpoint.Checkpoint {
 	c := b.partitions[p]
-	if b.era >= resumed.Era || last.at.compare(resumed) >= 0 || len(restsOn(c).Minus(restsOn(last.Checkpoint))) == 0 {
+	if b.era >= resumed.Era || last.At.Compare(resumed) >= 0 || len(checkpoints.RestsOn(c).Minus(checkpoints.RestsOn(last.Checkpoint))) == 0 {
 		return nil
 	}
 	c.Held, c.Imports = last.Held.Plus(c.Held.Spans()...), last.Imports

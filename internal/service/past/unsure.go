@@ -3,13 +3,13 @@ package past
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/service/past/checkpoints"
 	"example.org/entente/internal/storage/logstore"
 	"example.org/entente/internal/store"
 )
@@ -18,25 +18,25 @@ import (
 // partition had no majority. Records of its next checkpoint are then *unsure*: they came with the merge, or up to ten minutes before.
 // So are the revocations of the journal's next entry.
 
-// unsureRecords returns those of a When's merges, about some things or for nil about all.
-func (s *Service) unsureRecords(shard store.Shard, w When, things []string) (all []logstore.Excerpt, _ error) {
+// UnsureRecords returns those of a When's merges, about some things or for nil about all.
+func (s *Service) UnsureRecords(shard store.Shard, w When, things []string) (all []logstore.Excerpt, _ error) {
 	for _, cut := range w.Cuts {
-		before, err := s.find(shard, cut.After)
+		before, err := s.Find(shard, cut.After)
 		if err != nil {
 			return nil, err
 		}
 		began := s.lastRunning(cut.After)
-		unsure := frontier.Of(before.maybe).Only(func(log frontier.Log) bool { return log.Origin == cut.Network })
-		if s.Instant(before.at) == began || len(unsure) == 0 {
+		unsure := frontier.Of(before.Maybe).Only(func(log frontier.Log) bool { return log.Origin == cut.Network })
+		if s.Instant(before.At) == began || len(unsure) == 0 {
 			continue
 		}
-		end, err := s.end(shard, w)
+		end, err := s.End(shard, w)
 		if err != nil {
 			return nil, err
 		}
-		if len(before.maybeSummarised) == 0 { // what had not come by the end did not come before the cut
+		if len(before.MaybeSummarised) == 0 { // what had not come by the end did not come before the cut
 			unsure = frontier.Of(unsure.Minus(frontier.Of(unsure.Minus(end.Held))))
-		} else if _, unsure, err = without(shard, end.Held, []Since{cut}); err != nil { // a summary may end inside a block, so only the stamps tell
+		} else if _, unsure, err = checkpoints.Without(shard, end.Held, []Since{cut}); err != nil { // a summary may end inside a block, so only the stamps tell
 			return nil, err
 		}
 		excerpts, err := shard.Excerpts(unsure, things)
@@ -44,7 +44,7 @@ func (s *Service) unsureRecords(shard store.Shard, w When, things []string) (all
 			excerpts, err = s.unsureAround(shard, w, before.Held, unsure, began, things)
 		}
 		if err != nil {
-			return nil, whyInexact(shard, nil, err)
+			return nil, WhyInexact(shard, nil, err)
 		}
 		for _, e := range excerpts {
 			all = append(all, s.savedBy(e, began))
@@ -63,19 +63,19 @@ func (s *Service) unsureAround(shard store.Shard, w When, before, unsure frontie
 	earlier, _, err := s.excerptsByStamps(shard, w, frontier.Of(around.Minus(frontier.Of(around.Minus(before)))), things)
 	had := map[stamped]bool{}
 	if err == nil {
-		err = eachIn(earlier, func(r *record.Record) { had[stamped{r.Sum(), r.Stamp}] = true })
+		err = checkpoints.EachIn(earlier, func(r *record.Record) { had[stamped{r.Sum(), r.Stamp}] = true })
 	}
 	if err != nil {
 		return nil, err
 	}
 	excerpts, err := shard.Excerpts(around, things)
 	for i := range excerpts {
-		excerpts[i] = s.savedBy(only(excerpts[i], func(r *record.Record) bool { return !had[stamped{r.Sum(), r.Stamp}] }), began)
+		excerpts[i] = s.savedBy(checkpoints.Only(excerpts[i], func(r *record.Record) bool { return !had[stamped{r.Sum(), r.Stamp}] }), began)
 	}
 	if err != nil || w.Rough {
 		return excerpts, err
 	}
-	left, err := thingsOf(excerpts)
+	left, err := checkpoints.ThingsOf(excerpts)
 	if len(left) > 0 {
 		err = logstore.ErrInexact
 	}
@@ -85,13 +85,13 @@ func (s *Service) unsureAround(shard store.Shard, w When, before, unsure frontie
 // savedBy leaves out the records whose stamps show that they had not been saved by some time, even at their origin.
 func (s *Service) savedBy(e logstore.Excerpt, t timeline.Instant) logstore.Excerpt {
 	order := s.store.Keeper.Order()
-	return only(e, func(r *record.Record) bool { return !savedAfter(order, e.Log.Origin, r, t) })
+	return checkpoints.Only(e, func(r *record.Record) bool { return !savedAfter(order, e.Log.Origin, r, t) })
 }
 
 // savedAfter reports whether a record's stamp shows that. A stamp ends no later than the report's arrival at its origin.
 func savedAfter(order *timeline.Order, origin string, r *record.Record, t timeline.Instant) bool {
-	saved, related := order.Floor(timeline.EraKey{Network: origin, Era: r.Stamp.Era}, timeOf(r).MS, t.EraKey)
-	return related && saved > t.MS+lookEvery.Milliseconds() && r.Stamp.Latest != record.NoLatest
+	saved, related := order.Floor(timeline.EraKey{Network: origin, Era: r.Stamp.Era}, checkpoints.TimeOf(r).MS, t.EraKey)
+	return related && saved > t.MS+checkpoints.LookEvery.Milliseconds() && r.Stamp.Latest != record.NoLatest
 }
 
 // mayHaveCome reports whether any of some records that no checkpoint dates may have come by a time. Unless things is nil, it looks only at theirs.
@@ -119,22 +119,22 @@ func (s *Service) unlessSavedAfter(shard store.Shard, some frontier.Frontier, th
 	return excerpts, err
 }
 
-// unsureRevocations returns the sources that a When's policy trusts, though they may have been revoked before its merges.
-func (s *Service) unsureRevocations(ctx context.Context, w When, former *verdict.Policy) (map[verdict.Source]bool, error) {
+// UnsureRevocations returns the sources that a When's policy trusts, though they may have been revoked before its merges.
+func (s *Service) UnsureRevocations(ctx context.Context, w When, former *verdict.Policy) (map[verdict.Source]bool, error) {
 	unsure := map[verdict.Source]bool{}
 	for _, cut := range w.Cuts {
 		var next *record.Record
 		if _, err := readJournal(ctx, s.store, documentsThing, documentsFormat, w.Stale, func(_ documentsEntry, r *record.Record) {
-			if next == nil && timeOf(r).compare(cut.After) > 0 {
+			if next == nil && checkpoints.TimeOf(r).Compare(cut.After) > 0 {
 				next = r
 			}
 		}); err != nil {
 			return nil, err
 		}
-		if next == nil || !mayPrecede(next, cut.After) {
+		if next == nil || !checkpoints.MayPrecede(next, cut.After) {
 			continue
 		}
-		then, err := s.charterAt(ctx, timeOf(next), w.Stale, new(answer.Known))
+		then, err := s.charterAt(ctx, checkpoints.TimeOf(next), w.Stale, new(answer.Known))
 		if err != nil {
 			return nil, err
 		}
@@ -158,15 +158,4 @@ func (s *Service) lastRunning(t Time) timeline.Instant {
 		}
 	}
 	return s.Instant(t)
-}
-
-func only(e logstore.Excerpt, wanted func(*record.Record) bool) logstore.Excerpt {
-	things := e.Things
-	e.Things = func(yield func([]record.Record) bool) error {
-		return things(func(run []record.Record) bool {
-			run = slices.DeleteFunc(slices.Clone(run), func(r record.Record) bool { return !wanted(&r) })
-			return len(run) == 0 || yield(run)
-		})
-	}
-	return e
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/service/past/checkpoints"
 
 	"github.com/zeebo/xxh3"
 )
@@ -14,7 +15,7 @@ import (
 
 const voidedFormat = "voided 1"
 
-var voidedThing = thingIn(journalPartition, "voided")
+var voidedThing = checkpoints.ThingIn(journalPartition, "voided")
 
 // mostVoided is how many bytes are kept of what is voided at once, since a thief may have signed it all.
 const mostVoided = 512 << 10

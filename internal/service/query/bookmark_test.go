@@ -17,12 +17,12 @@ func TestABookmarkNamesNoRecordThatCameAfterItsRowsWereHeld(t *testing.T) {
 			if shard, holds := store.HeldShard(m.Store, record.PartitionOf("road/1")); holds {
 				shard.Picture.Hold()
 				defer shard.Picture.LetGo()
-				before := m.API.Reader.Past.Bookmark(shard, false)
+				before := m.API.Reader.Differences.Bookmark(shard, false)
 				n.save(n.report("crew", 2, "road/1", "closed"))
 				for len(store.CheckpointOf(m.Store, shard.Partition).Held) == 0 {
 					time.Sleep(time.Millisecond)
 				}
-				if after := m.API.Reader.Past.Bookmark(shard, false); !reflect.DeepEqual(after, before) {
+				if after := m.API.Reader.Differences.Bookmark(shard, false); !reflect.DeepEqual(after, before) {
 					n.Errorf("the bookmark went from %+v to %+v", before, after)
 				}
 				return

@@ -15,7 +15,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
-	"example.org/entente/internal/service/past"
+	"example.org/entente/internal/service/past/differences"
 	"example.org/entente/internal/storage/picture"
 )
 
@@ -131,7 +131,7 @@ func (r *Reader) Losses() string {
 // A feed is how far a client has read.
 type feed struct {
 	Marks     [record.Partitions]picture.Mark
-	Bookmarks [record.Partitions]past.Bookmark
+	Bookmarks [record.Partitions]differences.Bookmark
 	Stores    [record.Partitions]string // that made the marks
 	// Heard keeps the follower's own time during a pass that sends everything again.
 	Heard [record.Partitions]picture.Clock

@@ -8,6 +8,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/past"
+	"example.org/entente/internal/service/past/differences"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
 )
@@ -28,11 +29,11 @@ func (r *Reader) siftAlerts(ctx context.Context, shard store.Shard, ask *changes
 	if !bookmarked {
 		alerts = r.withoutAway(ctx, shard, ask, alerts, past.Time{Era: read.Era, MS: read.MS - lookBack.Milliseconds()})
 		var known bool
-		if reported, known = past.ThingsAmong(r.store, shard, read, things); !known || r.rejudgedSince(ctx, ask, read) {
+		if reported, known = differences.ThingsAmong(r.store, shard, read, things); !known || r.rejudgedSince(ctx, ask, read) {
 			return alerts
 		}
 	}
-	stirred, err := r.Past.StirredSince(ctx, shard, things, read, ask.Stale)
+	stirred, err := r.Differences.StirredSince(ctx, shard, things, read, ask.Stale)
 	if err != nil {
 		return alerts
 	}
@@ -86,6 +87,6 @@ func (r *Reader) withoutAway(ctx context.Context, shard store.Shard, ask *change
 	if slices.Sort(outside); outside == nil {
 		return alerts
 	}
-	away, err := r.Past.Away(ctx, shard, slices.Compact(outside), since, ask.Interest.Filter, ask.Stale)
+	away, err := r.Differences.Away(ctx, shard, slices.Compact(outside), since, ask.Interest.Filter, ask.Stale)
 	return slices.DeleteFunc(alerts, func(s answer.Summary) bool { return err == nil && away[s.Thing] && s.Outside && s.InputCount > 0 })
 }

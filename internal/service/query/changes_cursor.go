@@ -7,7 +7,7 @@ import (
 
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/service/past"
+	"example.org/entente/internal/service/past/differences"
 	"example.org/entente/internal/storage/picture"
 )
 
@@ -116,7 +116,7 @@ const longestCursor = 7000
 // encode leaves out as much of the bookmarks' growth as the cursor has no room for.
 func (f *feed) encode() (cursor string) {
 	short := *f
-	for growths := past.MostGrown; growths >= 0 && (cursor == "" || len(cursor) > longestCursor); growths-- {
+	for growths := differences.MostGrown; growths >= 0 && (cursor == "" || len(cursor) > longestCursor); growths-- {
 		for p, b := range short.Bookmarks {
 			short.Bookmarks[p] = b.Shortened(growths)
 		}
@@ -155,7 +155,7 @@ func (f *feed) packed() packedFeed {
 	return packed
 }
 
-func (p *packedFeed) packGrowth(bookmarks *[record.Partitions]past.Bookmark) {
+func (p *packedFeed) packGrowth(bookmarks *[record.Partitions]differences.Bookmark) {
 	places := map[frontier.Log]int{}
 	for _, b := range bookmarks {
 		for _, g := range b.Grown {
@@ -175,7 +175,7 @@ func (p *packedFeed) packGrowth(bookmarks *[record.Partitions]past.Bookmark) {
 	}
 }
 
-func (p *packedFeed) unpackGrowth(bookmarks *[record.Partitions]past.Bookmark) error {
+func (p *packedFeed) unpackGrowth(bookmarks *[record.Partitions]differences.Bookmark) error {
 	logs, partition := uint64(len(p.Logs)), uint64(0)
 	for in := bytes.NewReader(p.Grown); in.Len() > 0; {
 		place, err := binary.ReadUvarint(in)
@@ -186,7 +186,7 @@ func (p *packedFeed) unpackGrowth(bookmarks *[record.Partitions]past.Bookmark) e
 		partition += place / logs
 		log := p.Logs[place%logs]
 		log.Partition = record.Partition(partition)
-		bookmarks[partition].Grown = append(bookmarks[partition].Grown, past.Growth{Log: log, Records: records})
+		bookmarks[partition].Grown = append(bookmarks[partition].Grown, differences.Growth{Log: log, Records: records})
 	}
 	return nil
 }

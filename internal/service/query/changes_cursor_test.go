@@ -8,7 +8,8 @@ import (
 
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/service/past"
+	"example.org/entente/internal/service/past/checkpoints"
+	"example.org/entente/internal/service/past/differences"
 	"example.org/entente/internal/storage/picture"
 )
 
@@ -25,9 +26,9 @@ func TestABusyFeedsCursorFitsAProxy(t *testing.T) {
 					m.Began, m.Pass.From = m.Pass.From, 0
 				}
 			}
-			b := past.Bookmark{Checkpoint: rng.Uint32N(1 << past.DigestBits), Exact: p%9 == 0}
-			for range past.MostGrown {
-				b.Grown = append(b.Grown, past.Growth{Log: frontier.Log{Origin: fmt.Sprint("network-", rng.IntN(24)), Partition: record.Partition(p)}, Records: rng.Uint64N(900)})
+			b := differences.Bookmark{Checkpoint: rng.Uint32N(1 << checkpoints.DigestBits), Exact: p%9 == 0}
+			for range differences.MostGrown {
+				b.Grown = append(b.Grown, differences.Growth{Log: frontier.Log{Origin: fmt.Sprint("network-", rng.IntN(24)), Partition: record.Partition(p)}, Records: rng.Uint64N(900)})
 			}
 			f.Marks[p], f.Bookmarks[p], f.Stores[p] = m, b, fmt.Sprint("norvale-store-", p%12)
 		}

@@ -10,6 +10,7 @@ import (
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/past"
+	"example.org/entente/internal/service/past/differences"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
 )
@@ -33,7 +34,7 @@ type stretch struct {
 	Store     string
 	Facts     []answer.Summary
 	Mark      picture.Mark
-	Bookmark  past.Bookmark
+	Bookmark  differences.Bookmark
 	More      bool
 	Broken    bool // see picture.View.Continues
 }
@@ -56,7 +57,7 @@ func (r *Reader) changesQuery() store.Query[changesAsk, []stretch] {
 			}
 			shard.Followed()
 			// The bookmark comes first, so that the view reflects all that it names.
-			s := stretch{Partition: shard.Partition, Store: shard.Store, Bookmark: r.Past.Bookmark(shard, ask.Stale)}
+			s := stretch{Partition: shard.Partition, Store: shard.Store, Bookmark: r.Differences.Bookmark(shard, ask.Stale)}
 			shard.Picture.Read(func(v picture.View) {
 				if s.Mark = v.Now(); ask.FromNow {
 					return
@@ -64,7 +65,7 @@ func (r *Reader) changesQuery() store.Query[changesAsk, []stretch] {
 				after, had, wanted, reported := r.resume(ctx, shard, v, &ask)
 				if wanted.Ended && v.Resends(after) {
 					wanted.Held = map[answer.Key]answer.State{}
-					err = past.AddHazards(wanted.Held, shard, nil)
+					err = differences.AddHazards(wanted.Held, shard, nil)
 				}
 				s.Broken = !v.Continues(ask.Marks[s.Partition])
 				s.Facts, s.Mark, s.More = v.ChangesOf(wanted, after, room)
@@ -91,17 +92,17 @@ func (r *Reader) changesQuery() store.Query[changesAsk, []stretch] {
 
 // resume returns where a follower is in a view. If another picture has counted its changes so far, its bookmark says which things it may lack,
 // and which of those have had records since.
-func (r *Reader) resume(ctx context.Context, shard store.Shard, v picture.View, ask *changesAsk) (_ picture.Mark, _ past.Bookmark, _ picture.Interest, reported []string) {
+func (r *Reader) resume(ctx context.Context, shard store.Shard, v picture.View, ask *changesAsk) (_ picture.Mark, _ differences.Bookmark, _ picture.Interest, reported []string) {
 	mark, bookmark, wanted := ask.Marks[shard.Partition], ask.Bookmarks[shard.Partition], ask.Interest
 	if !v.NeedsThings(mark) {
 		return mark, bookmark, wanted, nil
 	}
 	taken, ok := v.TakeOver(mark)
 	if ok {
-		reported, ok = r.Past.Lacked(ctx, shard, bookmark, past.Time{Era: mark.Aged.Era, MS: mark.Aged.MS}, ask.Stale, &wanted)
+		reported, ok = r.Differences.Lacked(ctx, shard, bookmark, past.Time{Era: mark.Aged.Era, MS: mark.Aged.MS}, ask.Stale, &wanted)
 	}
 	if !ok {
-		return mark.Forgotten(), past.Bookmark{}, ask.Interest, nil
+		return mark.Forgotten(), differences.Bookmark{}, ask.Interest, nil
 	}
 	return taken, bookmark, wanted, reported
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"example.org/entente/internal/service/past"
+	"example.org/entente/internal/service/past/differences"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
 )
@@ -18,5 +19,5 @@ func (l *lateStart) backdate(s *stretch, shard store.Shard) {
 	if l.SamePolicy {
 		aged.Policy = s.Mark.Aged.Policy
 	}
-	s.Mark, s.Bookmark = picture.Mark{Count: 1, Aged: aged}, past.BookmarkAt(shard, l.At)
+	s.Mark, s.Bookmark = picture.Mark{Count: 1, Aged: aged}, differences.BookmarkAt(shard, l.At)
 }

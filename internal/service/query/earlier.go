@@ -9,7 +9,7 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/service/past"
+	"example.org/entente/internal/service/past/differences"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
 )
@@ -56,11 +56,11 @@ func (r *Reader) StatesBefore(ctx context.Context, at time.Time, keys []answer.K
 }
 
 // laterQuery finds what has been reported of some things since a time.
-func (r *Reader) laterQuery() survey[pastAsk[struct{}], []past.Later] {
+func (r *Reader) laterQuery() survey[pastAsk[struct{}], []differences.Later] {
 	return newSurvey("later",
-		func(ask pastAsk[struct{}], shards iter.Seq[store.Shard]) (all []past.Later, _ error) {
+		func(ask pastAsk[struct{}], shards iter.Seq[store.Shard]) (all []differences.Later, _ error) {
 			for shard := range shards {
-				later, err := r.Past.ValuesSince(shard, ask.When.At, ask.Things)
+				later, err := r.Differences.ValuesSince(shard, ask.When.At, ask.Things)
 				if err != nil {
 					return nil, err
 				}

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -98,15 +99,16 @@ type factAsk struct {
 	Inputs    picture.Span
 	Treaty    []byte
 	Live      *picture.Live `cbor:",omitempty"`
+	Pace      picture.Pace  `cbor:",omitempty"`
 	alone     bool
 	knownAt   time.Time
 }
 
 func (ask factAsk) wanted() picture.Wanted {
 	if ask.Following > 0 {
-		return picture.Wanted{Live: ask.Live}
+		return picture.Wanted{Live: ask.Live, Pace: ask.Pace}
 	}
-	return picture.Wanted{Attribute: ask.Key.Attribute, Live: ask.Live}
+	return picture.Wanted{Attribute: ask.Key.Attribute, Live: ask.Live, Pace: ask.Pace}
 }
 
 // A thingRead is some verdicts on one thing.
@@ -142,6 +144,16 @@ func (r *Reader) readThing(ctx context.Context, stale bool, ask factAsk) (thingR
 	} else if len(ask.Treaty) == 0 {
 		ask.Live = picture.LiveFor(ask.Inputs)
 	}
+	ask.Pace = picture.AtOnce
+	read, err := r.readNow(ctx, stale, ask)
+	if errors.Is(err, picture.ErrLarge) {
+		return r.readCoalesced(ctx, stale, ask)
+	}
+	return read, err
+}
+
+// readNow fails with picture.ErrLarge for a large group that is asked for at once.
+func (r *Reader) readNow(ctx context.Context, stale bool, ask factAsk) (thingRead, error) {
 	thing, p := ask.Key.Thing, record.PartitionOf(ask.Key.Thing)
 	// A new twin has no pointer until it has crossed, and may be bound for any partition.
 	crossed, heard := store.WholeImports(r.store)
@@ -151,6 +163,9 @@ func (r *Reader) readThing(ctx context.Context, stale bool, ask factAsk) (thingR
 		return thingRead{Freshness: fresh}, err
 	}
 	read, member := thingRead{verdicts: replies[0].Verdicts, Freshness: fresh}, replies[0].Member
+	if member != nil && member.Large {
+		return read, picture.ErrLarge
+	}
 	read.PolicyVersion = versionUnder(fresh.PolicyVersion, ask.Treaty)
 	grouped := member != nil
 	if !grouped && !ask.alone && len(read.verdicts) > 0 && (!indexed || record.IsOdd(thing)) {

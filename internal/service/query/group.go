@@ -10,6 +10,7 @@ import (
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/service/linking"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // gathering returns one for a read of an attribute, or for "" of all, under the policy in force.
@@ -28,8 +29,16 @@ func (r *Reader) judgeGroup(ctx context.Context, ask factAsk, own *picture.Membe
 		g.Add(own)
 	}
 	missed := r.Links.Gather(ctx, g, ask.Key.Thing)
+	if g.Large() {
+		return read, picture.ErrLarge
+	}
 	group := g.Group(ask.Key.Thing, false)
-	if next, counts := group.Within(ask.Live, func() { read = ask.readFrom(group, g.Fresh) }); !counts {
+	if next, counts := group.Within(ask.Live, func() {
+		if ask.Pace == picture.InTurn {
+			defer store.TakeTurn(r.store)()
+		}
+		read = ask.readFrom(group, g.Fresh)
+	}); !counts {
 		ask.Live = next
 		return r.judgeGroup(ctx, ask, nil, stale, fresh)
 	}

@@ -15,6 +15,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/service/past"
+	"example.org/entente/internal/service/past/differences"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
 )
@@ -69,7 +70,7 @@ func (r *Reader) MergeChanges(ctx context.Context, req MergeChangesRequest) (pag
 	if ask.Limit, err = pageSize(req.Limit, DefaultLimit); err != nil {
 		return page, err
 	}
-	if ask.After, err = decodeCursor[past.Position](mergeCursor, req.Cursor); err != nil {
+	if ask.After, err = decodeCursor[differences.Position](mergeCursor, req.Cursor); err != nil {
 		return page, err
 	}
 	if ask.Kinds = picture.Items(req.Change); slices.ContainsFunc(ask.Kinds, func(kind string) bool { return !slices.Contains(answer.ChangeKinds[:], kind) }) {
@@ -126,7 +127,7 @@ type mergeAsk struct {
 	When   past.When
 	Filter picture.Filter
 	Kinds  []string
-	After  *past.Position
+	After  *differences.Position
 	Limit  int
 }
 
@@ -139,12 +140,12 @@ func (ask mergeAsk) wants(kind uint8) bool {
 type mergePart struct {
 	Changes   []answer.Change // the first after the cursor
 	Following int64           // how many there are after it, if they fit the page, and otherwise more than fit
-	Counts    past.Counts
+	Counts    differences.Counts
 	Compared  int // partitions
 }
 
-func positionOfChange(c *answer.Change) past.Position {
-	return past.Position{Kind: uint8(slices.Index(answer.ChangeKinds[:], c.Change)), Key: c.Key}
+func positionOfChange(c *answer.Change) differences.Position {
+	return differences.Position{Kind: uint8(slices.Index(answer.ChangeKinds[:], c.Change)), Key: c.Key}
 }
 
 func changeSize(c *answer.Change) int {
@@ -168,16 +169,16 @@ func joinMergeParts(ask mergeAsk, parts []mergePart) (all mergePart) {
 
 func (r *Reader) mergeQuery() store.Query[mergeAsk, mergePart] {
 	run := func(ctx context.Context, shards []store.Shard, ask mergeAsk) (part mergePart, err error) {
-		page := topn.New(ask.Limit, func(a, b *past.Change) int { return a.Compare(b.Position) })
-		chosen := past.Selection{After: *cmp.Or(ask.After, new(past.Position)), Wants: ask.wants, Most: ask.Limit + 1}
+		page := topn.New(ask.Limit, func(a, b *differences.Change) int { return a.Compare(b.Position) })
+		chosen := differences.Selection{After: *cmp.Or(ask.After, new(differences.Position)), Wants: ask.wants, Most: ask.Limit + 1}
 		if ask.Filter.NarrowsNames() {
 			chosen.Passes = ask.Filter.OfNames()
 		}
-		part.Compared, err = r.Past.Changes(ctx, shards, ask.When, chosen, comparePatience, &part.Counts, func(c *past.Change) {
+		part.Compared, err = r.Differences.Changes(ctx, shards, ask.When, chosen, comparePatience, &part.Counts, func(c *differences.Change) {
 			page.Add(c)
 			part.Following++
 		})
-		if errors.Is(err, past.ErrComparing) {
+		if errors.Is(err, differences.ErrComparing) {
 			err = nil
 		}
 		for _, c := range page.Sorted() {

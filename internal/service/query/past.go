@@ -67,7 +67,7 @@ func askThePast[Req, Part any](ctx context.Context, r *Reader, s survey[pastAsk[
 	var fresh answer.Freshness
 	err := past.Roughly(ask.When, func(w past.When) (err error) {
 		ask.When = w
-		replies, fresh, err = s.AskAt(ctx, r.store, r.Past.FirstReplica, distinct(parts), w.Stale, ask)
+		replies, fresh, err = s.AskWith(ctx, r.store, distinct(parts), store.ReadOptions{Stale: w.Stale, Prefer: r.Past.FirstReplica}, ask)
 		return err
 	})
 	all := s.join(ask, replies)

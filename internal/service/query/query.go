@@ -24,11 +24,13 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/coalesce"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/service/areas"
 	"example.org/entente/internal/service/assignments"
 	"example.org/entente/internal/service/linking"
 	"example.org/entente/internal/service/past"
+	"example.org/entente/internal/service/past/differences"
 	"example.org/entente/internal/service/spelling"
 	"example.org/entente/internal/store"
 )
@@ -51,7 +53,9 @@ type Reader struct {
 	Areas       *areas.Service
 	Assignments *assignments.Service
 	Past        *past.Service
+	Differences *differences.Service
 	store       *store.Store
+	coalescer   coalesce.Group[groupQuestion, thingRead]
 }
 
 // New returns a Reader. Every store of the network must have had its own Reader's Register called.
@@ -59,6 +63,7 @@ func New(s *store.Store) *Reader {
 	r := &Reader{Speller: spelling.New(s), Areas: areas.New(s), Assignments: assignments.New(s), store: s}
 	r.Links = linking.New(s, r.Speller)
 	r.Past = past.New(s, r.Speller)
+	r.Differences = differences.New(s, r.Past)
 	return r
 }
 
@@ -68,6 +73,7 @@ func (r *Reader) Register(home *http.ServeMux) {
 	r.Links.Register(home)
 	r.Areas.Register(home)
 	r.Past.Register(home)
+	r.Differences.Register(home)
 	r.Assignments.Register(home)
 	for _, q := range []interface {
 		Register(*store.Store, *http.ServeMux)
@@ -156,7 +162,7 @@ func (r *Reader) firstReplicas() func(record.Partition) string {
 	return func(p record.Partition) string { return m.Replicas(p)[0] }
 }
 
-// askGrouped is store.Query.AskAt on such views.
+// askGrouped is store.Query.AskWith on such views.
 func askGrouped[Req, Resp any](ctx context.Context, r *Reader, q store.Query[Req, Resp], prefer func(record.Partition) string,
 	parts []record.Partition, stale bool, req Req,
 ) ([]Resp, answer.Freshness, error) {

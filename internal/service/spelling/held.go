@@ -37,7 +37,7 @@ func ask[T, Found any](ctx context.Context, s *store.Store, query store.Query[qu
 		return nil, nil
 	}
 	asked := sorted(all, thingOf)
-	replies, _, err := query.AskAt(ctx, s, s.QuickHolder, slices.Sorted(maps.Keys(asked)), true, asked)
+	replies, _, err := query.AskWith(ctx, s, slices.Sorted(maps.Keys(asked)), store.ReadOptions{Stale: true, Prefer: s.QuickHolder}, asked)
 	return slices.Concat(replies...), err
 }
 

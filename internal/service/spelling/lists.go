@@ -60,7 +60,7 @@ func (s *Speller) Unlisted(ctx context.Context, ids []string) []string {
 	ids = ids[:min(len(ids), mostAsked)]
 	unlisted, err := ask(ctx, s.store, unlistedQuery, ids, func(id string) string { return id })
 	if slices.Sort(unlisted); err == nil && len(ids) > 0 {
-		s.lists.listed.add("", slices.DeleteFunc(ids, func(id string) bool { _, is := slices.BinarySearch(unlisted, id); return is }))
+		s.lists.listed.add("", s.mostPointed(), slices.DeleteFunc(ids, func(id string) bool { _, is := slices.BinarySearch(unlisted, id); return is }))
 	}
 	return unlisted
 }

@@ -51,7 +51,7 @@ func (s *Speller) Point(ctx context.Context, odd []string) map[string]error {
 		lacking = slices.DeleteFunc(slices.Clone(lacking), func(thing string) bool { return held[answer.Key{Thing: thing}] })
 	}
 	failed := s.savePointers(ctx, lacking)
-	s.pointed.add(mark, slices.DeleteFunc(odd, func(thing string) bool { return failed[thing] != nil }))
+	s.pointed.add(mark, s.mostPointed(), slices.DeleteFunc(odd, func(thing string) bool { return failed[thing] != nil }))
 	return failed
 }
 
@@ -111,8 +111,11 @@ func (s *Speller) savePointers(ctx context.Context, odd []string) map[string]err
 	return failed
 }
 
-// mostPointed bounds a pointedCache at about 70 MB.
-const mostPointed = 4 << 20
+// mostPointed returns how many names a pointedCache may have. They then take about a hundredth of the budget, and at most about 70 MB.
+func (s *Speller) mostPointed() int {
+	const usual = 850_000 // with a few more, their map would double
+	return int(s.store.Budget.Scale(usual)) * s.store.Budget.Plenty()
+}
 
 // A pointedCache has the hashes of odd names that need no new pointer. A loss of data voids it.
 type pointedCache struct {
@@ -134,10 +137,10 @@ func (c *pointedCache) without(lossMark string, odd []string) (lacking []string)
 	return slices.Compact(lacking)
 }
 
-func (c *pointedCache) add(lossMark string, odd []string) {
+func (c *pointedCache) add(lossMark string, most int, odd []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.hashes == nil || lossMark != c.lossMark || len(c.hashes) > mostPointed {
+	if c.hashes == nil || lossMark != c.lossMark || len(c.hashes)+len(odd) > most {
 		c.lossMark, c.hashes = lossMark, map[uint64]struct{}{}
 	}
 	for _, thing := range odd {

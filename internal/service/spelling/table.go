@@ -11,13 +11,13 @@ import (
 // the only ones of their kind. Those lie in one text, which takes a quarter of the room of strings, and none of the collector's time.
 type table struct {
 	text    []byte            // each name after its length
-	first   map[uint64]uint32 // where a folded name's first spelling is in the text, by its hash
+	first   map[uint32]uint32 // where a folded name's first spelling is in the text, by half of its hash
 	several map[string][]string
 	listed  map[string]bool // those in several
 }
 
 func newTable() table {
-	return table{first: map[uint64]uint32{}, several: map[string][]string{}, listed: map[string]bool{}}
+	return table{first: map[uint32]uint32{}, several: map[string][]string{}, listed: map[string]bool{}}
 }
 
 // len returns about how many folded names it has, and 0 only for none.
@@ -25,7 +25,7 @@ func (t *table) len() int { return len(t.first) }
 
 // firstOf may return the spelling of another name that has the same hash.
 func (t *table) firstOf(folded string) (odd []byte, at uint32, found bool) {
-	if at, found = t.first[hash(folded)]; found {
+	if at, found = t.first[uint32(hash(folded))]; found {
 		n, size := binary.Uvarint(t.text[at:])
 		odd = t.text[int(at)+size:][:n]
 	}
@@ -65,6 +65,6 @@ func (t *table) add(odd, folded string) {
 		t.several[folded], t.listed[odd] = append(t.of(folded), odd), true
 		return
 	}
-	t.first[hash(folded)] = uint32(len(t.text))
+	t.first[uint32(hash(folded))] = uint32(len(t.text))
 	t.text = append(binary.AppendUvarint(t.text, uint64(len(odd))), odd...)
 }

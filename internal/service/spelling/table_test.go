@@ -31,7 +31,7 @@ func TestNamesWithOneHashStayApart(t *testing.T) {
 	t.Parallel()
 	names := newTable()
 	names.add("road/A", "road/a")
-	names.first[hash("road/b")] = names.first[hash("road/a")]
+	names.first[uint32(hash("road/b"))] = names.first[uint32(hash("road/a"))]
 	if _, found := names.find("road/B", "road/b"); found || names.of("road/b") != nil {
 		t.Error("one name is taken for the other")
 	}

@@ -44,10 +44,11 @@ func (l *Ledger) addSet(set block.Set, offer bool) {
 		log.tail = append(log.tail, &fresh)
 		part.mu.Unlock()
 	}
+	l.Marks(set.Span.Log.Partition).dropOutdated()
 }
 
 func (l *Ledger) note(s block.Set) {
-	if l.Picture != nil && s.Span.Log.Lane != frontier.Private && len(s.Records) > 0 {
+	if l.Picture != nil && s.Span.Log.Lane != frontier.Private && len(s.Records) > 0 && !l.Recalled(s.Span.Log.Partition).Overlaps(s.Span) {
 		l.Picture.Note(s.Span, s.Records)
 	}
 }
@@ -124,7 +125,7 @@ func (l *Ledger) PutReduced(blocks []block.Block, r *Reduction) error {
 		turn, tally := l.turn(spans[0].Log), r.Tally
 		turn <- struct{}{}
 		defer func() { <-turn }()
-		if l.Picture != nil {
+		if l.Picture != nil && !l.Recalled(spans[0].Log.Partition).Overlaps(spans...) {
 			l.Picture.AddRun(frontier.Union(spans), r.Run, r.tellers...)
 		}
 		l.addPieces(&tally, pieces...)
@@ -169,6 +170,7 @@ func (l *Ledger) store(blocks []*block.Block, outlines []Outline, add func([]*pi
 
 // addPieces makes durable pieces of one partition held, and offers a tally with them if there is one. The caller has the turn.
 func (l *Ledger) addPieces(tally *Tally, pieces ...*piece) {
+	defer l.Marks(pieces[0].span.Log.Partition).dropOutdated()
 	part := &l.partitions[pieces[0].span.Log.Partition]
 	part.mu.Lock()
 	defer part.mu.Unlock()

@@ -94,6 +94,7 @@ func (l *Ledger) addBatch(b Batch) {
 		if !l.addIfNew(&sets[i], offer) {
 			l.addSet(sets[i], offer)
 		}
+		l.Marks(sets[i].Span.Log.Partition).dropOutdated()
 		<-turn
 	}
 }

@@ -14,8 +14,9 @@ import (
 
 // A chronicle is what a page of a fact's history needs of all of it. It takes records in any order, and any number of times.
 type chronicle struct {
-	turn chan struct{} // guards the account
+	turn chan struct{} // guards the next two
 	account
+	marks *marks // under which it was read
 
 	// These belong to the chronicles.
 	size   int64 // in bytes

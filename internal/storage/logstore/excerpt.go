@@ -21,9 +21,12 @@ type Excerpt struct {
 }
 
 // Excerpts returns exactly the records of an earlier frontier, some perhaps twice. If things
-// is not nil, it keeps only theirs. They are given in order, and once each.
+// is not nil, it keeps only theirs. They are given in order, and once each. One that has since been recalled comes as its twin.
 func (l *Ledger) Excerpts(held frontier.Frontier, things []string) (excerpts []Excerpt, _ error) {
 	defer l.readers.enter()()
+	if len(held) > 0 {
+		held = withTwins(l.Recalled(held[0].Log.Partition), held)
+	}
 	for _, e := range held {
 		var got frontier.Ranges
 		for _, p := range l.parts(frontier.Span{Log: e.Log, Range: frontier.Range{From: e.Held[0].From, To: e.Held[len(e.Held)-1].To}}) {

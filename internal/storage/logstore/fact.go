@@ -30,8 +30,9 @@ func (l *Ledger) Newest(ctx context.Context, thing, attribute string, limit int,
 	case <-ctx.Done():
 		return n, ctx.Err()
 	}
-	if len(l.Lacks(c.spans()...)) > 0 {
-		c.begin(c.room) // the partition has lost some of them
+	if marks := l.partitions[record.PartitionOf(thing)].marks.Load(); marks != c.marks || len(l.Lacks(c.spans()...)) > 0 {
+		c.begin(c.room) // the partition has lost some of them, or may have recalled one
+		c.marks = marks
 	}
 	// Retries can take the places of the newest, and then fall back to where their first copies are.
 	for room := 2*limit + 256; ; room = 4 * c.room {
@@ -71,7 +72,10 @@ type reading map[frontier.Log]frontier.Ranges
 // eachOf yields a fact's records in the blocks that a reading lacks any of, and adds those to it. It reuses the record.
 func (l *Ledger) eachOf(ctx context.Context, key factKey, read reading, yield func(*record.Record)) error {
 	defer l.readers.enter()()
-	pieces, tail := l.contents(record.PartitionOf(key.thing), lanesOf(key.thing))
+	pieces, tail, err := l.Marks(record.PartitionOf(key.thing)).readable(lanesOf(key.thing), []string{key.thing})
+	if err != nil {
+		return err
+	}
 	take := func(run []record.Record) bool {
 		for i := range run {
 			if r := &run[i]; r.Attribute == key.attribute && r.Thing == key.thing {

@@ -23,7 +23,10 @@ func (l *Ledger) Histories(things []string) (map[string][]record.Record, error) 
 		return nil, nil
 	}
 	defer l.readers.enter()()
-	pieces, tail := l.contents(record.PartitionOf(things[0]), lanesOf(things[0]))
+	pieces, tail, err := l.Marks(record.PartitionOf(things[0])).readable(lanesOf(things[0]), things)
+	if err != nil {
+		return nil, err
+	}
 	all := make(map[string][]record.Record, len(things))
 	take := func(run []record.Record) bool {
 		if i, wanted := slices.BinarySearch(things, run[0].Thing); wanted {
@@ -117,7 +120,10 @@ func (l *Ledger) scan(p record.Partition, after string, wanted kinds, yield func
 // Receipts gives take a receipt from every block that mentions a thing, until it fails. It holds one block at a time.
 func (l *Ledger) Receipts(thing string, take func(block.Receipt) error) error {
 	defer l.readers.enter()()
-	pieces, tail := l.contents(record.PartitionOf(thing), lanesOf(thing))
+	pieces, tail, err := l.Marks(record.PartitionOf(thing)).readable(lanesOf(thing), []string{thing})
+	if err != nil {
+		return err
+	}
 	prove := func(b *block.Block) error {
 		r, err := b.Receipt(thing)
 		if err != nil || r == nil {

@@ -83,7 +83,9 @@ type partition struct {
 	countTurn            chan struct{}
 
 	recollection atomic.Pointer[recollection]
-	private      atomic.Int64 // records held in that lane; it changes under mu
+	private      atomic.Int64          // records held in that lane; it changes under mu
+	marks        atomic.Pointer[marks] // they change under mu
+	outdated     atomic.Bool           // see dropOutdated
 
 	mu         sync.Mutex
 	logs       []*log // in the order of frontier.CompareLogs
@@ -180,6 +182,7 @@ func (l *Ledger) clear(p record.Partition) []*log {
 	}
 	part.logs, part.frontier, part.reckonings = nil, frontier.Growing{}, map[string]*reckoning{}
 	part.private.Store(0)
+	part.marks.Store(nil)
 	part.shelved++
 	part.mu.Unlock()
 	l.edits.Add(1)

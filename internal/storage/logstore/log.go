@@ -77,6 +77,9 @@ func (p *partition) hold(s frontier.Span) *log {
 		p.private.Add(int64(fresh))
 	}
 	l.Entry = p.frontier.Add(frontier.Span{Log: l.Log, Range: s.Range})
+	if s.IsMarks() || p.recalled().Overlaps(s) {
+		p.readMarks(s.Log.Origin)
+	}
 	return l
 }
 

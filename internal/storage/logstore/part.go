@@ -3,6 +3,7 @@ package logstore
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
@@ -14,6 +15,13 @@ type part struct {
 	frontier.Range
 	piece *piece
 	set   *block.Set
+	whole *unpacked // if not nil, it is shared by all the parts that have been cut from the piece
+}
+
+type unpacked struct {
+	once sync.Once
+	set  block.Set
+	err  error
 }
 
 func (p part) span() frontier.Span { return frontier.Span{Log: p.log, Range: p.Range} }
@@ -50,14 +58,14 @@ func (l *log) appendParts(out []part, r frontier.Range) []part {
 	return out
 }
 
-// partsWhere returns the parts of the logs that keep accepts. The caller holds the lock.
+// partsWhere returns the parts of the logs that keep accepts, without what is recalled. The caller holds the lock.
 func (p *partition) partsWhere(keep func(frontier.Log) bool) (out []part) {
 	for _, log := range p.logs {
 		if keep(log.Log) {
 			out = log.appendParts(out, frontier.Range{To: log.Held[len(log.Held)-1].To})
 		}
 	}
-	return out
+	return cutAround(p.recalled(), out, false)
 }
 
 // parts returns whatever holds some of a span, by position.
@@ -74,6 +82,12 @@ func (l *Ledger) parts(s frontier.Span) []part {
 func (l *Ledger) unpack(p part) (block.Set, error) {
 	if p.piece == nil {
 		return p.set.Cut(p.Range), nil
+	} else if p.whole != nil {
+		w := p.whole
+		if w.once.Do(func() { w.set, w.err = l.unpack(part{log: p.log, Range: p.piece.span.Range, piece: p.piece}) }); w.err != nil {
+			return w.set, w.err
+		}
+		return w.set.Cut(p.Range), nil
 	}
 	b, err := l.read(p.piece)
 	if err != nil {

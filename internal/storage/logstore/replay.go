@@ -2,12 +2,12 @@ package logstore
 
 import "example.org/entente/internal/model/frontier"
 
-// Replay yields the records that are held of a span, a block at a time. An imported
+// Replay yields the records that are held of a span and not recalled, a block at a time. An imported
 // block cannot be cut, so it may reach beyond the span.
 func (l *Ledger) Replay(s frontier.Span, yield func(frontier.Span, Things) error) error {
 	defer l.readers.enter()()
 	rest := s.Range
-	for _, p := range l.parts(s) {
+	for _, p := range l.visibleParts(s) {
 		want := p.Within(rest)
 		if want.Len() == 0 {
 			continue

@@ -41,14 +41,14 @@ func (l *Ledger) Split(spans []frontier.Span) (out []frontier.Span) {
 // it. Those for export are all sealed, and have nothing that stays at home.
 func (l *Ledger) Serve(s frontier.Span, export bool) ([]block.Block, error) {
 	if export {
-		return forExport(l.serve(s, true, true))
+		return forExport(l.serve(s, l.visibleParts, true, true))
 	}
-	return l.serve(s, false, false)
+	return l.serve(s, l.parts, false, false)
 }
 
 // ServeToTie is Serve for export by way of block.Tie, which seals the small blocks that this leaves unsealed.
 func (l *Ledger) ServeToTie(s frontier.Span) ([]block.Block, error) {
-	return forExport(l.serve(s, true, false))
+	return forExport(l.serve(s, l.visibleParts, true, false))
 }
 
 func forExport(blocks []block.Block, err error) ([]block.Block, error) {
@@ -58,10 +58,12 @@ func forExport(blocks []block.Block, err error) ([]block.Block, error) {
 	return blocks, err
 }
 
-// ServeSealed is Serve for export to home itself, so the blocks keep their positions.
-func (l *Ledger) ServeSealed(s frontier.Span) ([]block.Block, error) { return l.serve(s, true, true) }
+// ServeSealed is Serve for export to home itself, so the blocks keep their positions. They have a recalled record only if the span does.
+func (l *Ledger) ServeSealed(s frontier.Span) ([]block.Block, error) {
+	return l.serve(s, func(s frontier.Span) []part { return cutAround(l.Recalled(s.Log.Partition), l.parts(s), true) }, true, true)
+}
 
-func (l *Ledger) serve(s frontier.Span, export, sealed bool) ([]block.Block, error) {
+func (l *Ledger) serve(s frontier.Span, partsOf func(frontier.Span) []part, export, sealed bool) ([]block.Block, error) {
 	defer l.readers.enter()()
 	var out []block.Block
 	g := gatherer{emit: func(set block.Set) {
@@ -71,14 +73,14 @@ func (l *Ledger) serve(s frontier.Span, export, sealed bool) ([]block.Block, err
 			out = append(out, set.Pack())
 		}
 	}}
-	parts, rest := l.parts(s), s.Range
+	parts, rest := partsOf(s), s.Range
 	for _, p := range parts {
 		want := p.Within(rest)
 		if want.Len() == 0 {
 			continue
 		}
 		rest.From = p.To
-		if p.piece != nil && p.sendWhole(want, export, len(parts) == 1) {
+		if p.wholePiece() && p.sendWhole(want, export, len(parts) == 1) {
 			g.flush()
 			b, err := l.read(p.piece)
 			if err != nil {
@@ -152,7 +154,7 @@ func (l *Ledger) Seal(s frontier.Span) (*block.Seal, error) {
 	defer l.readers.enter()()
 	var sets []block.Set
 	rest := s.Range
-	for _, p := range l.parts(s) {
+	for _, p := range l.visibleParts(s) {
 		want := p.Within(rest)
 		if want.Len() == 0 {
 			continue

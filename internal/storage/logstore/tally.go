@@ -25,12 +25,15 @@ type Tally struct {
 // A reckoning is how far one origin's records in a partition have been counted. Nothing
 // is counted as it arrives: a write should not wait for that, and many records cost far less together.
 type reckoning struct {
-	held    int // records in shared lanes
-	counted int // of those
-	tally   Tally
-	offers  []Tally // whose spans may not all be held yet
-	apart   Tally   // the last that Surplus made
+	held     int // records in shared lanes
+	recalled int // of those
+	counted  int // of the others
+	tally    Tally
+	offers   []Tally // whose spans may not all be held yet
+	apart    Tally   // the last that Surplus made
 }
+
+func (r *reckoning) uncounted() int { return r.held - r.recalled - r.counted }
 
 func (p *partition) reckoning(origin string) *reckoning {
 	if p.reckonings[origin] == nil {
@@ -54,7 +57,7 @@ func (l *Ledger) Uncounted(p record.Partition) (n int) {
 	part.mu.Lock()
 	defer part.mu.Unlock()
 	for _, r := range part.reckonings {
-		n += r.held - r.counted
+		n += r.uncounted()
 	}
 	return n
 }
@@ -105,7 +108,7 @@ func (p *partition) stocks(trust func(Tally) bool) (all []stock) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, origin := range slices.Sorted(maps.Keys(p.reckonings)) {
-		if r := p.reckonings[origin]; r.held > r.counted || !trust(r.tally) {
+		if r := p.reckonings[origin]; r.uncounted() > 0 || !trust(r.tally) {
 			all = append(all, p.stock(origin))
 		} else {
 			all = append(all, stock{origin: origin, starts: []Tally{r.tally}})

@@ -47,7 +47,14 @@ func (l *Ledger) Window(p record.Partition, thing string, passed func(*record.Re
 
 func (l *Ledger) fill(w *window, p record.Partition, thing string) error {
 	defer l.readers.enter()()
-	pieces, tail := l.contents(p, lanesOf(thing))
+	var only []string
+	if thing != "" {
+		only = []string{thing}
+	}
+	pieces, tail, err := l.Marks(p).readable(lanesOf(thing), only)
+	if err != nil {
+		return err
+	}
 	for _, piece := range pieces {
 		b, err := l.read(piece)
 		if err != nil {

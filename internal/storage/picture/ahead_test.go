@@ -87,18 +87,23 @@ func spoilRows(rng *rand.Rand, p *Picture, o Offer) Offer {
 	return o
 }
 
+// The policy that comes with a merge may reach every fact, as new terms and new skews do.
 func TestABacklogUnderAPartnersIDsMovesNoClaimAndIsJudgedOnce(t *testing.T) {
-	pairs := pairsIn(1, 20)
-	l := cutApart(t, 1, policyWith(t, "1", timeline.Evidence{}), pairs)
-	l.save(reportsUnder(rand.New(rand.NewPCG(1, 2)), pairs, 1, 60)...)
-	l.SetPolicy(policyWith(t, "2", inStep()))
-	before, hosts := l.Work(), l.Partition(2)
-	hosts.Settle()
-	hosts.judgeAhead(nil)
-	ahead := l.Work()
-	l.copied = [Cargoes]int{}
-	if l.judge(); ahead == before || l.Work() != ahead || l.copied[Claims] != 0 {
-		t.Errorf("%d facts are judged with the backlog and %d after it, and %d ids' claims move", ahead-before, l.Work()-ahead, l.copied[Claims])
+	for _, overdrawn := range [][]string{nil, {"elsewhere"}} {
+		pairs := pairsIn(1, 20)
+		l := cutApart(t, 1, policyWith(t, "1", timeline.Evidence{}), pairs)
+		l.save(reportsUnder(rand.New(rand.NewPCG(1, 2)), pairs, 1, 60)...)
+		policy := policyWith(t, "2", inStep())
+		policy.Overdrawn = overdrawn
+		l.SetPolicy(policy)
+		before, hosts := l.Work(), l.Partition(2)
+		hosts.Settle()
+		hosts.judgeAhead(nil)
+		ahead := l.Work()
+		l.copied = [Cargoes]int{}
+		if l.judge(); ahead == before || l.Work() != ahead || l.copied[Claims] != 0 {
+			t.Errorf("with %q overdrawn, %d facts are judged with the backlog and %d after it, and %d ids' claims move", overdrawn, ahead-before, l.Work()-ahead, l.copied[Claims])
+		}
 	}
 }
 

@@ -23,7 +23,12 @@ var errOvertaken = errors.New("records arrived during the audit")
 
 // Audit builds again from the logs whatever is Unchecked, and judges every fact again. If
 // anything differs it calls Spoiled, and the whole partition is rebuilt.
-func (p *Partition) Audit() error {
+func (p *Partition) Audit() error { return p.audit(isUnchecked) }
+
+// AuditAll is Audit, but builds every layer again.
+func (p *Partition) AuditAll() error { return p.audit(func(*layer) bool { return true }) }
+
+func (p *Partition) audit(isDue func(*layer) bool) error {
 	defer p.tending.take()()
 	return p.attempt(func() error {
 		generation, err := p.catchUp()
@@ -34,7 +39,7 @@ func (p *Partition) Audit() error {
 		p.flush()
 		p.mu.Unlock()
 		for origin, layers := range p.byOrigin() {
-			if slices.ContainsFunc(layers, isUnchecked) && err == nil {
+			if slices.ContainsFunc(layers, isDue) && err == nil {
 				err = p.rebuild(generation, origin, layers)
 			}
 			release(layers)
@@ -51,7 +56,7 @@ func (p *Partition) Audit() error {
 }
 
 // rebuild puts layers made from the logs in the place of all of an origin's. That
-// also gives them the labels that every other replica's will have after its audit.
+// also gives them the labels that every other replica's will have after its audit, unless some blocks overlap.
 func (p *partition) rebuild(generation uint64, origin string, old []*layer) error {
 	covered := coverageOf(old)
 	var fresh []*layer

@@ -14,6 +14,7 @@ type busy struct {
 	turn      turn // to make a fact's maps, or to use the place
 	maps      atomic.Pointer[busyMaps]
 	precedent atomic.Pointer[verdict.Precedent]
+	skipped   atomic.Pointer[Skipped] // as its member last had them
 	place     placeMemory
 	berth     // guarded by the crowd
 }
@@ -175,7 +176,7 @@ func (p *plan) remake(b *workspace, s *snapshot, key run.Key, earlier []coldMap)
 
 // measure tells the crowd what a busy fact holds.
 func (f *busy) measure() {
-	bytes := f.precedent.Load().Bytes()
+	bytes := f.precedent.Load().Bytes() + f.skipped.Load().bytes()
 	for maps := f.maps.Load(); maps != nil; maps = maps.before {
 		for i := range maps.all {
 			bytes += maps.all[i].bytes()

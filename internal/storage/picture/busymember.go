@@ -99,7 +99,7 @@ func (m *Member) readBusy(w *thingWalk, key run.Key, wanted Wanted) bool {
 		return false
 	}
 	gist, ok := w.gist(key)
-	if !ok || wanted.has(key.Attribute) && (gist.homeOnly || !m.readLive(w, key, wanted.Live)) {
+	if !ok || wanted.has(key.Attribute) && (gist.homeOnly || !m.readLive(w, key, wanted)) {
 		return false
 	}
 	m.Reporters, m.SharedReporters = withNames(m.Reporters, gist.reporters), withNames(m.SharedReporters, gist.sharedReporters)
@@ -108,11 +108,11 @@ func (m *Member) readBusy(w *thingWalk, key run.Key, wanted Wanted) bool {
 }
 
 // readLive takes a fact's live claims, and reports whether it has.
-func (m *Member) readLive(w *thingWalk, key run.Key, live *Live) bool {
-	p, b, policy := w.read, w.workspace, w.read.Policy()
+func (m *Member) readLive(w *thingWalk, key run.Key, wanted Wanted) bool {
+	p, b, policy, live := w.read, w.workspace, w.read.Policy(), wanted.Live
 	p.flushIfCrowded(key)
 	plan := p.plan(b, w.snapshot, summons{key: key, policy: policy, admit: true})
-	if plan.busy == nil || len(policy.Kept) > 0 {
+	if plan.busy == nil || len(policy.Kept) > 0 || m.putsOff(w, key, wanted, plan.total()) {
 		return false
 	} else if live.Remap {
 		done := plan.busy.turn.take()
@@ -140,7 +140,7 @@ func (m *Member) readLive(w *thingWalk, key run.Key, live *Live) bool {
 				s.Condition = append(s.Condition, cold.condition...)
 			}
 		}
-		s.list(b, min(live.Inputs, int(r.inputs)))
+		s.list(w, min(live.Inputs, int(r.inputs)))
 		m.Skipped = append(m.Skipped, s)
 	}
 	return true
@@ -182,9 +182,15 @@ func (r *remainder) wantTellings() {
 	}
 }
 
-// list takes the first so many skippable inputs of the fact in a workspace, and spoils that.
-func (s *Skipped) list(b *workspace, inputs int) {
+// list takes the first so many skippable inputs of the fact in a walk's workspace, or more, and spoils that.
+// Few writes change which are skippable, so a busy fact keeps the last list, by the sum of their hashes.
+func (s *Skipped) list(w *thingWalk, inputs int) {
+	const mostKept = 256
+	b := w.workspace
 	if inputs <= 0 {
+		return
+	} else if last := s.busy.skipped.Load(); last != nil && last.Sum == s.Sum && last.Inputs == s.Inputs && last.Policy == s.Policy && len(last.Parts) >= inputs {
+		s.First, s.Parts = last.First, last.Parts
 		return
 	}
 	b.entry.Claims, b.claims, b.details = b.entry.Claims[:0], b.claims[:0], b.details[:0]
@@ -194,5 +200,17 @@ func (s *Skipped) list(b *workspace, inputs int) {
 	for _, x := range page.Sorted() {
 		first, s.Parts = append(first, b.entry.Claims[x.claim]), append(s.Parts, f.Inputs[x.claim])
 	}
-	s.First.add(b.entry.Key, first)
+	if s.First.add(b.entry.Key, first); inputs <= mostKept && b.entry.Load() == 0 && w.err() == nil {
+		s.busy.skipped.Store(&Skipped{Policy: s.Policy, Inputs: s.Inputs, Sum: s.Sum, First: s.First, Parts: s.Parts})
+		s.busy.measure()
+	}
+}
+
+// bytes returns about how much memory the list keeps alive, if there is one. Its texts lie among others.
+func (s *Skipped) bytes() int {
+	const claimBytes = 384
+	if s == nil {
+		return 0
+	}
+	return claimBytes * len(s.Parts)
 }

@@ -1,26 +1,17 @@
 package picture
 
 import (
+	"context"
 	"errors"
-	"runtime"
 	"slices"
-	"sync"
-	"time"
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/verdict"
 )
 
-// A coalescer keeps readers of facts with many live claims from taking over a store's cores and memory.
-// The busiest facts have the most claims and the most readers, so their cost grows with the
-// square of the network. They get a third of the cores, and when that is not
-// enough, those who wait with the same question share one judgement.
-type coalescer struct {
-	turns chan struct{} // one for each core, which rests twice as long as it has worked, up to a limit
-
-	mu      sync.Mutex
-	waiting map[question]*coalescedRead
-}
+// Readers of facts with many live claims must not take over a store's cores and memory. The busiest facts have
+// the most claims and the most readers, so their cost grows with the square of the network. They get a third
+// of the cores, and those who wait with the same question share one judgement.
 
 type question struct {
 	partition *partition
@@ -30,58 +21,27 @@ type question struct {
 	inputs    Span
 }
 
-// A coalescedRead is one judgement, which begins after all who share it have asked.
-type coalescedRead struct {
-	done     chan struct{}
-	verdicts []answer.Verdict
-	err      error
-}
+// ErrLarge means that a read would take long. It is to be made again in a turn, for all who ask the same.
+var ErrLarge = errors.New("the fact has many claims to judge")
 
-func newCoalescer() *coalescer {
-	return &coalescer{turns: make(chan struct{}, min(runtime.GOMAXPROCS(0), runtime.NumCPU())), waiting: map[question]*coalescedRead{}}
-}
+// TakeTurn waits for one of the turns in which large reads are made. Its holder must make no call, and no other read.
+func (p *Picture) TakeTurn() (done func()) { return p.coalescer.Turns.Take() }
 
-var errLarge = errors.New("the fact has many claims to judge")
-
-// answer judges at once, or in a coalesced read if that fails with errLarge.
-func (all *coalescer) answer(q question, judge func(q question, coalescedRead bool) ([]answer.Verdict, error)) ([]answer.Verdict, error) {
-	if verdicts, err := judge(q, false); !errors.Is(err, errLarge) {
+// answer judges at once, or in a coalesced read if that fails with ErrLarge.
+func (p *Picture) answer(q question, judge func(q question, coalescedRead bool) ([]answer.Verdict, error)) ([]answer.Verdict, error) {
+	if verdicts, err := judge(q, false); !errors.Is(err, ErrLarge) {
 		return verdicts, err
 	}
-	return all.share(q, func() ([]answer.Verdict, error) { return judge(q, true) })
+	verdicts, err := p.coalescer.Do(context.Background(), q, func(context.Context) ([]answer.Verdict, error) { return judge(q, true) })
+	return CloneVerdicts(verdicts), err
 }
 
-// share returns what judge returns, from a call that began after this one.
-func (all *coalescer) share(q question, judge func() ([]answer.Verdict, error)) ([]answer.Verdict, error) {
-	all.mu.Lock()
-	s, joined := all.waiting[q]
-	if !joined {
-		s = &coalescedRead{done: make(chan struct{})}
-		all.waiting[q] = s
-	}
-	all.mu.Unlock()
-	if !joined {
-		all.hold(q, s, judge)
-	}
-	<-s.done
-	verdicts := slices.Clone(s.verdicts)
+// CloneVerdicts returns a copy for one of those who share a judgement.
+func CloneVerdicts(shared []answer.Verdict) []answer.Verdict {
+	verdicts := slices.Clone(shared)
 	for i := range verdicts {
-		verdicts[i].Inputs = slices.Clone(verdicts[i].Inputs)
+		v := &verdicts[i]
+		v.Inputs, v.SameAs, v.Reasons = slices.Clone(v.Inputs), slices.Clone(v.SameAs), slices.Clone(v.Reasons)
 	}
-	return verdicts, s.err
-}
-
-func (all *coalescer) hold(q question, s *coalescedRead, judge func() ([]answer.Verdict, error)) {
-	// A longer coalesced read has mostly mapped what a merge brought, which the partition's own judging is then spared.
-	const longestRest = time.Second / 2
-	all.turns <- struct{}{}
-	all.mu.Lock()
-	delete(all.waiting, q)
-	all.mu.Unlock()
-	start := time.Now()
-	defer func() {
-		time.AfterFunc(min(2*time.Since(start), longestRest), func() { <-all.turns })
-		close(s.done)
-	}()
-	s.verdicts, s.err = judge()
+	return verdicts
 }

@@ -26,7 +26,7 @@ func (s Span) end() int { return s.Offset + min(s.Limit, math.MaxInt-s.Offset) }
 // waits for Settle.
 func (p *Partition) Fact(policy *verdict.Policy, key answer.Key, inputs Span) (answer.Verdict, bool) {
 	p.flushIfCrowded(keyOf(key))
-	verdicts, err := p.picture.coalescer.answer(question{partition: p.partition, policy: policy, key: key, inputs: inputs}, p.fact)
+	verdicts, err := p.picture.answer(question{partition: p.partition, policy: policy, key: key, inputs: inputs}, p.fact)
 	if p.note(err); len(verdicts) == 0 {
 		return answer.Verdict{}, false
 	}
@@ -52,7 +52,7 @@ func (p *partition) fact(q question, coalescedRead bool) (verdicts []answer.Verd
 	return p.situated(b, q.policy, verdicts)
 }
 
-// appendVerdict adds that on a fact, if it has any claims. Outside a coalesced read, it fails with errLarge for one that would take long.
+// appendVerdict adds that on a fact, if it has any claims. Outside a coalesced read, it fails with ErrLarge for one that would take long.
 func (q *question) appendVerdict(verdicts []answer.Verdict, b *workspace, s *snapshot, key run.Key, coalescedRead bool) ([]answer.Verdict, error) {
 	// A fact with so many times the claims of a busy one, and those not skippable, takes over a millisecond.
 	const longRead = 8
@@ -61,7 +61,7 @@ func (q *question) appendVerdict(verdicts []answer.Verdict, b *workspace, s *sna
 		return verdicts, s.cursors.Err()
 	}
 	if large := longRead * p.picture.BusyClaims; !coalescedRead && s.size(key) >= large && p.plan(b, s, call).total() >= large {
-		return verdicts, errLarge
+		return verdicts, ErrLarge
 	}
 	var v answer.Verdict
 	if err := p.seat(b, s, call, func() { v = b.explain(q.policy, q.inputs) }); err != nil {
@@ -73,7 +73,7 @@ func (q *question) appendVerdict(verdicts []answer.Verdict, b *workspace, s *sna
 // Thing is Fact for a thing's first n facts, in order of attribute, that come
 // after the given attribute.
 func (p *Partition) Thing(policy *verdict.Policy, name, after string, n int, inputs Span) []answer.Verdict {
-	verdicts, err := p.picture.coalescer.answer(question{p.partition, policy, answer.Key{Thing: name, Attribute: after}, max(1, n), inputs}, p.thing)
+	verdicts, err := p.picture.answer(question{p.partition, policy, answer.Key{Thing: name, Attribute: after}, max(1, n), inputs}, p.thing)
 	for i := range verdicts {
 		verdicts[i] = p.age(policy, verdicts[i])
 	}

@@ -104,33 +104,45 @@ type groupFinder struct {
 	memos, links run.Cursors // of the verdict runs, and of the leading layers
 	thing        string      // the last that was asked about
 	grouped      bool
-	spared       bool // it is not due, so far
+	isFirst      bool // it has just got its memo
+	lodges       bool
+	noted, isDue bool // so far
 	due, spelt   []byte
 }
 
-// passesOver reports whether a key is no business of the pass. It notes each grouped thing, and gives a new one its memo.
+// passesOver reports whether a key is no business of the pass. It notes each grouped thing that has new claims, and gives a
+// new one its memo. What a policy may change is left for a group pass to find.
 func (h *refreshPass) passesOver(key run.Key) bool {
-	f := &h.groups
+	f, isLink := &h.groups, record.IsLink(key.Attribute)
 	if key.Thing != f.thing {
 		memo := f.memos.Find(memoKey(key.Thing))
-		if f.thing, f.grouped = key.Thing, memo != nil; !f.grouped && h.partition.picture.Groups && h.hasLinks(key.Thing) {
-			f.grouped, h.Groups.Some, f.spelt = true, true, new(storedMemo).write(h.writer, key.Thing, f.spelt)
+		f.thing, f.lodges, f.noted, f.isDue = key.Thing, storedMemoAt(memo).lodges, false, false
+		f.isFirst = memo == nil && h.partition.picture.Groups && h.hasLinks(key.Thing)
+		if f.grouped = memo != nil || f.isFirst; f.isFirst {
+			h.Groups.Some, f.spelt = true, new(storedMemo).write(h.writer, key.Thing, f.spelt)
 			h.Groups.Unjudged++
 		}
-		if f.spared = storedMemoAt(memo).lodges; f.grouped && !f.spared { // a lodger's host hears of its reports, and only a statement can give it another
-			f.due = appendText(f.due, key.Thing)
-		}
-		h.Groups.Agendas[Claims].Unheard += int(mark(f.spared, 1))
 	}
-	if f.spared && record.IsLink(key.Attribute) {
-		f.spared, f.due = false, appendText(f.due, key.Thing)
-	}
-	if record.IsLink(key.Attribute) {
+	if isLink {
 		h.noteLink(key)
-		h.Groups.Agendas[Claims].Unheard++
-		return true
 	}
-	return f.grouped
+	if f.grouped && (f.isFirst || h.hasNews(key)) {
+		h.Groups.Agendas[Claims].Unheard += int(mark(f.lodges && !f.noted, 1) + mark(isLink, 1))
+		if f.noted = true; !f.isDue && (isLink || !f.lodges) { // a lodger's host hears of its reports, and only a statement can give it another
+			f.isDue, f.due = true, appendText(f.due, key.Thing)
+		}
+	}
+	return f.grouped || isLink
+}
+
+// hasNews reports whether the key in hand may have claims that the last pass did not see.
+func (h *refreshPass) hasNews(key run.Key) bool {
+	for i, l := range h.claims.layers {
+		if h.isNew(l) && h.claims.cursors[i].Found {
+			return true
+		}
+	}
+	return slices.ContainsFunc(h.claims.rowsAt(key), func(row run.Row) bool { return row.Serial > h.from.Serial })
 }
 
 func (h *refreshPass) hasLinks(thing string) bool {

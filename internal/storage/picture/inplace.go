@@ -11,6 +11,7 @@ import (
 // only its label as a guest. A group reads such an id in place, and leaves out its skippable claims, as a read of one thing does.
 
 // isBusy reports whether a copy has so many claims. One with many links has not, since each of those would read it.
+// Nor has a heavy one, which they would read whole.
 func (m *Packed) isBusy(limits *Limits) bool {
 	const claimBytes = 11
 	claims, parts := 0, m.parts()
@@ -21,7 +22,7 @@ func (m *Packed) isBusy(limits *Limits) bool {
 			claims += len(m.batch.loose[part.loose-1].Claims)
 		}
 	}
-	return claims >= 2*limits.BusyClaims && m.links() < mostElectors
+	return claims >= 2*limits.BusyClaims && m.links() < mostElectors && m.load == 0
 }
 
 // Thin leaves only the labels of the busy ids among some copies of claims, for a store that holds this partition.
@@ -50,7 +51,7 @@ func (g *groupPass) readInPlace(m *Packed, live *Live) (*Member, error) {
 	if n := record.PartitionOf(m.Thing); m.isSpent() {
 		p = p.Beside(n)
 	}
-	members := p.Members([]string{m.Thing}, Wanted{Live: live}, 1)
+	members := p.Members([]string{m.Thing}, Wanted{Live: live, Brief: m.isSpent()}, 1)
 	switch err := p.Err(); {
 	case err != nil:
 		return nil, fmt.Errorf("read a busy id: %s", err.Error()) // which is no damage to this partition

@@ -3,6 +3,7 @@ package picture
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"example.org/entente/internal/model/record"
@@ -83,5 +84,31 @@ func TestAWriteToABusyPairCopiesAndDecodesFewClaims(t *testing.T) {
 	judged := len(e.members[0].Facts.on(bridge.Attribute)) + len(e.members[1].Facts.on(bridge.Attribute))
 	if !pass.claimsOf(ids[0]).isSpent() || judged > sources/5 || amendments[0].rows[0].inputs != sources {
 		t.Errorf("%d claims are judged, for %d inputs", judged, amendments[0].rows[0].inputs)
+	}
+}
+
+// A heavy id has the bytes of a busy one. Each id of its group would otherwise hold all its long texts, and those of every other.
+func TestAGroupHoldsNoLongTextsOfItsOtherHeavyIDs(t *testing.T) {
+	const texts, length = 40, 60_000
+	l, ids := newLodging(t, 1, policyWith(t, "1", inStep())), pairsIn(1, 1)[0]
+	l.save(saying(ids[0], ids[1], "same", 1)...)
+	for i := range 2 * texts {
+		r := report(tellerOf(i%2, 0, 2), uint64(i), int32(2*i), fmt.Sprint(i, strings.Repeat("x", length)))
+		r.Thing, r.Attribute = ids[i%2], fmt.Sprint("note_", i)
+		l.save(r)
+	}
+	l.judge()
+	l.check("with long texts", ids[:])
+	for end, id := range ids {
+		p := l.Partition(record.PartitionOf(id))
+		batch, _ := p.Pack(Claims, []string{id}, 1)
+		if p.Thin(batch); batch.Size() > length || batch.Copies[0].isSpent() {
+			t.Errorf("the copy of %s takes %d bytes, and is to be read in place: %v", id, batch.Size(), batch.Copies[0].isSpent())
+		}
+		pass := groupPass{read: l.Partition(record.PartitionOf(ids[1-end])), Order: Order{Near: l.isNear}}
+		m, err := pass.readInPlace(&Packed{Thing: id, Label: 1, batch: batch}, new(Live)) // as if it had been busy before
+		if must(t, err); m.Size() > length || !m.Heavy() {
+			t.Errorf("%s takes %d bytes when it is read in place, and has a load of %d", id, m.Size(), m.Load)
+		}
 	}
 }

@@ -41,8 +41,12 @@ func TestJudgingTheLiveClaimsEqualsJudgingAllWhileTheyLapse(t *testing.T) {
 func TestStoresThatDropLapsedClaimsHaveThePictureOfOneThatIsRebuilt(t *testing.T) {
 	t.Parallel()
 	all, told, kept := policies(t), 0, 0
-	for seed := range *busySeeds {
-		rng := rand.New(rand.NewPCG(*firstBusySeed+seed, 4))
+	seeds := []uint64{904076} // in which a repeat is an echo only while a report is a marker
+	for n := range *busySeeds {
+		seeds = append(seeds, *firstBusySeed+n)
+	}
+	for _, seed := range seeds {
+		rng := rand.New(rand.NewPCG(seed, 4))
 		policy, records := pick(rng, all[1:]...), longHistory(rng)
 		want := look(filled(policy, canonical(records)...))
 		for range 3 {

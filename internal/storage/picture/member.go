@@ -27,6 +27,7 @@ type Member struct {
 	OtherPolicy                  bool     `cbor:",omitempty"` // see Partition.NoteOtherPolicy
 
 	Skipped []Skipped `cbor:",omitempty"` // see Wanted.Live
+	Large   bool      `cbor:",omitempty"` // it was wanted AtOnce, and is not whole. Nothing may be judged with it.
 
 	label uint64 // of all that it was read from
 
@@ -43,7 +44,17 @@ type Wanted struct {
 	Attribute string // if given, only those that are spelt like this
 	Brief     bool   // a heavy member may be abridged, and with None no shape is needed
 	Live      *Live  `cbor:",omitempty"`
+	Pace      Pace   `cbor:",omitempty"`
 }
+
+// A Pace says what becomes of a member with many claims to judge. With none, it is read at once.
+type Pace uint8
+
+// The paces of a read of one thing.
+const (
+	AtOnce Pace = 1 + iota // it is only marked as Large
+	InTurn                 // it waits for a turn, as ErrLarge says
+)
 
 func (w Wanted) has(attribute string) bool {
 	return !w.None && (w.Attribute == "" || attribute == w.Attribute || record.FoldName(attribute) == record.FoldName(w.Attribute))
@@ -52,6 +63,10 @@ func (w Wanted) has(attribute string) bool {
 // Members returns one for each of some things, which are in order, until they have about so many bytes.
 func (p *Partition) Members(things []string, wanted Wanted, room int) (members []*Member) {
 	var claims slab[run.Claim]
+	if wanted.Pace == InTurn {
+		defer p.picture.TakeTurn()()
+		wanted.Pace = 0
+	}
 	p.eachThing(things, func(w *thingWalk) (bool, error) {
 		m := &Member{Thing: w.thing, OtherPolicy: p.otherPolicy}
 		if !wanted.IfLinked || wanted.Brief || p.HasLinks(m.Thing) {
@@ -64,7 +79,7 @@ func (p *Partition) Members(things []string, wanted Wanted, room int) (members [
 		return room > 0, nil
 	})
 	for i, m := range members {
-		if whole := wanted; m.Heavy() && wanted.Live != nil { // or its Load is only too high
+		if whole := wanted; m.Heavy() && wanted.Live != nil && !m.Large { // or its Load is only too high
 			whole.Live = nil
 			copy(members[i:], p.Members([]string{m.Thing}, whole, 1))
 		}
@@ -78,6 +93,9 @@ func (m *Member) read(w *thingWalk, wanted Wanted, room *slab[run.Claim]) {
 	for key := range w.facts {
 		if w.admits && !record.IsLink(key.Attribute) && m.readBusy(w, key, wanted) {
 			continue
+		}
+		if m.putsOff(w, key, wanted, w.size(key)) {
+			return
 		}
 		if _, err := w.gather(e, key); err != nil {
 			return
@@ -98,6 +116,14 @@ func (m *Member) read(w *thingWalk, wanted Wanted, room *slab[run.Claim]) {
 			m.Place.Shape, m.SharedPlace.Shape = "", ""
 		}
 	}
+}
+
+// putsOff marks the member as Large, if it is wanted at once and so many of a fact's claims would have to be read. It reports whether it is.
+func (m *Member) putsOff(w *thingWalk, key run.Key, wanted Wanted, claims int) bool {
+	// A group of two ids, each with so many times the claims of a busy fact, takes over a millisecond.
+	const longRead = 2
+	m.Large = m.Large || wanted.Pace == AtOnce && wanted.has(key.Attribute) && claims >= longRead*w.read.picture.BusyClaims
+	return m.Large
 }
 
 func (m *Member) situate(c rankedChoice) {

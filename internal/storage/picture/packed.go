@@ -109,6 +109,7 @@ func (all *PackedBatch) takeGuest(c *run.Cursor) Packed {
 }
 
 // Pack returns copies of some things, which are in order, until they have about so many bytes. It also returns how far the partition had got before.
+// Heavy ones are abridged, since the caller holds a batch of each partition at once.
 func (p *Partition) Pack(cargo Cargo, things []string, room int) (all *PackedBatch, at Labels) {
 	const usualParts = 5
 	all = &PackedBatch{Copies: make([]Packed, 0, len(things)), parts: make([]packedPart, 0, usualParts*len(things))}
@@ -128,7 +129,20 @@ func (p *Partition) Pack(cargo Cargo, things []string, room int) (all *PackedBat
 		all.Copies = append(all.Copies, m)
 		return all.Size() < room, nil
 	})
+	p.note(all.abridge())
 	return all, at
+}
+
+// abridge gives up the long texts of the heavy copies, if there are any.
+func (all *PackedBatch) abridge() error {
+	var w repacker
+	for i := range all.Copies {
+		if w.loadIfHeavy(&all.Copies[i]) > 0 {
+			spelt, err := all.spell()
+			return cmp.Or(err, all.takeRun(spelt))
+		}
+	}
+	return nil
 }
 
 // An unpacker decodes copies into room that it uses again.
@@ -190,19 +204,25 @@ type repacker struct {
 	entries []verdict.Entry
 }
 
-// put abridges a heavy one, since that is how the groups of other ids see it.
-func (w *repacker) put(key run.Key, m *Packed) {
-	parts, load, bytes := m.parts(), m.load, 0
+// loadIfHeavy returns the load of a copy, or zero unless it is heavy. It decodes only a large one.
+func (w *repacker) loadIfHeavy(m *Packed) int {
+	parts, bytes := m.parts(), 0
 	for i := range parts {
 		if bytes += parts[i].Size(); parts[i].loose > 0 {
 			bytes += m.batch.loose[parts[i].loose-1].Load()
 		}
 	}
-	if w.claims = w.claims[:0]; load == 0 && bytes > heavyLoad/2 {
+	if w.claims = w.claims[:0]; m.load == 0 && bytes > heavyLoad/2 {
 		if w.unpack(&w.member, m); w.member.Heavy() {
-			load = w.member.Load
+			return w.member.Load
 		}
 	}
+	return m.load
+}
+
+// put abridges a heavy one, since that is how the groups of other ids see it.
+func (w *repacker) put(key run.Key, m *Packed) {
+	parts, load := m.parts(), w.loadIfHeavy(m)
 	w.Number(uint64(load))
 	for i := range parts {
 		w.Byte(uint8(parts[i].kind))
@@ -246,19 +266,26 @@ func (w *repacker) putPart(all *PackedBatch, part *packedPart, abridge bool) {
 	}
 }
 
-// MarshalCBOR spells the copies for another store, as a run unless SendTo has said otherwise.
-func (all *PackedBatch) MarshalCBOR() ([]byte, error) {
+// spell returns the copies as a run.
+func (all *PackedBatch) spell() ([]byte, error) {
 	w := repacker{Writer: writers.Take()}
 	defer writers.GiveBack(w.Writer)
 	for i := range all.Copies {
 		w.put(run.Key{Thing: all.Copies[i].Thing}, &all.Copies[i])
 	}
-	if all.plain {
-		b, err := plainOf(w.Close())
-		return b, cmp.Or(w.Err(), err)
+	spelt := w.Close()
+	return spelt, w.Err()
+}
+
+// MarshalCBOR spells the copies for another store, as a run unless SendTo has said otherwise.
+func (all *PackedBatch) MarshalCBOR() ([]byte, error) {
+	spelt, err := all.spell()
+	if err != nil {
+		return nil, err
+	} else if all.plain {
+		return plainOf(spelt)
 	}
-	b, err := wire.Marshal(w.Close())
-	return b, cmp.Or(w.Err(), err)
+	return wire.Marshal(spelt)
 }
 
 // UnmarshalCBOR undoes MarshalCBOR.

@@ -109,6 +109,18 @@ func (g *Group) formerly(ids sameas.Set, suspended bool) []int {
 	return places[own:]
 }
 
+// hasFormer reports whether formerly has any, and does not follow a chain of them.
+func (g *Group) hasFormer(ids sameas.Set) bool {
+	for place := range ids.All {
+		for other, id := range g.kinIDs {
+			if agreed, _ := g.kin[place].node.Formerly(id); agreed && (other >= len(g.members) || !ids.Has(other)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // recallWarnings adds doubts to a fact that has no value, so that it is queued and not gone. They are each warning or limit
 // that leads or queues the fact under an id whose link is suspended, and each ruling of a summary under a former id.
 // An id that is judged alone only for its group's size gets those that are graver than its own value.
@@ -116,11 +128,10 @@ func (g *Group) recallWarnings(b *workspace, ids sameas.Set) {
 	if len(g.kin) == bits.OnesCount16(uint16(ids)) {
 		return
 	}
-	key, former := b.entry.Key, g.formerly(ids, false)
-	if len(former) == 0 {
+	if !g.hasFormer(ids) {
 		return
 	}
-	own := b.weigh(g.policy)
+	key, own := b.entry.Key, b.weigh(g.policy)
 	if own.Status != verdict.Unknown && !g.graph.Oversize {
 		return
 	}
@@ -147,7 +158,7 @@ func (g *Group) recallWarnings(b *workspace, ids sameas.Set) {
 			}
 		}
 	}
-	for _, place := range former {
+	for _, place := range g.formerly(ids, false) {
 		for _, c := range g.kin[place].Facts.on(key.Attribute) {
 			if isSummarysRuling(c) {
 				recall(place, c)

@@ -24,6 +24,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/platform/coalesce"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/storage/run"
 )
@@ -53,12 +54,15 @@ type Config struct {
 	// Groups leaves the rows of linked ids to their groups. Without it, an id is judged alone until it is amended.
 	Groups bool
 
+	// Plenty multiplies CacheBytes for the caches, and not for work, where memory is plentiful.
+	Plenty int
+
 	Limits
 }
 
 // Limits are a picture's thresholds. Zero stands for the default.
 type Limits struct {
-	CacheBytes   int // of pages, as much again of busy facts, twice as much of tellers, and half as much of each merge
+	CacheBytes   int // of runs' heads, as much again of busy facts, twice as much of tellers, and half as much of pages and of each merge
 	RecentBytes  int // of one partition's recent claims
 	UnsavedBytes int // of runs that the disk will not take, past which reads fail
 	FewRecords   int // the number from which records make a run of their own
@@ -97,7 +101,7 @@ type Picture struct {
 	judged     atomic.Int64
 	twins      atomic.Pointer[Twins] // see KnowTwins
 	crowd      crowd
-	coalescer  *coalescer
+	coalescer  coalesce.Group[question, []answer.Verdict]
 	reading    *semaphore.Weighted // see RoomFor
 	rebuilding turn                // for pulling many records; half the cores may have it
 }
@@ -114,8 +118,10 @@ func New(policy *verdict.Policy) *Picture { return Open(Config{}, policy) }
 // Open returns the picture of some logs. It reads nothing until a partition is used.
 func Open(c Config, policy *verdict.Policy) *Picture {
 	c.Limits = c.orDefaults()
-	p := &Picture{Config: c, life: rand.Uint64() | 1, dir: run.NewDir(c.Disk, c.CacheBytes), coalescer: newCoalescer()}
-	p.crowd.limit, p.crowd.facts = c.CacheBytes, map[run.Key]*busy{}
+	cacheBytes := c.CacheBytes * max(1, c.Plenty)
+	p := &Picture{Config: c, life: rand.Uint64() | 1, dir: run.NewDir(c.Disk, cacheBytes)}
+	p.coalescer.Turns = coalesce.NewTurns()
+	p.crowd.limit, p.crowd.facts = cacheBytes, map[run.Key]*busy{}
 	p.reading = semaphore.NewWeighted(int64(c.CacheBytes))
 	p.rebuilding = make(turn, max(1, runtime.GOMAXPROCS(0)/2))
 	p.edition.Store(newEdition(policy, 1))

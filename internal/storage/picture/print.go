@@ -14,10 +14,14 @@ import (
 // with one Basis have one Verdicts, and with one GroupBasis too they have one Groups. A zero basis says nothing.
 type Print struct {
 	Basis    uint64 // the ranges of the logs, the policy, and which things are grouped
-	Verdicts uint64 // of the things that are judged alone, home-only ones and places too; and the labels of the others' claims
+	Verdicts uint64 // of the things that are judged alone, home-only ones and places too
 
 	GroupBasis uint64 `cbor:",omitempty"` // the labels that the grouped things were last judged on, in any partition
 	Groups     uint64 `cbor:",omitempty"` // their verdicts
+
+	// Labels is the sum of those of all claims, if some things are grouped. A wrong claim changes it. So do
+	// imported blocks that overlap, whose common records it counts twice, so a difference only calls for AuditAll.
+	Labels uint64 `cbor:",omitempty"`
 }
 
 // Differs reports whether a print with the same Basis shows that one of the two pictures is wrong.
@@ -40,14 +44,14 @@ func (p *Partition) Print() (hashes Print) {
 	}
 	if !whole {
 		return Print{}
-	} else if !labelled {
-		labels = 0
+	} else if labelled {
+		hashes.Labels = labels
 	}
 	hash := func(parts ...any) uint64 { return xxh3.Hash(wire.MustMarshal(parts)) }
 	if g.Some && g.followsBasis(d.Fingerprint) {
 		hashes.GroupBasis, hashes.Groups = hash(g.Basis), hash(g.Totals, g.News)
 	}
-	hashes.Basis, hashes.Verdicts = hash(seen, d.Fingerprint.hash, g.Things, labelled), hash(d.Totals.minus(g.Totals), d.News-g.News, labels)
+	hashes.Basis, hashes.Verdicts = hash(seen, d.Fingerprint.hash, g.Things, labelled), hash(d.Totals.minus(g.Totals), d.News-g.News)
 	return hashes
 }
 

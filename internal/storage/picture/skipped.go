@@ -39,6 +39,16 @@ func (g *Group) Within(live *Live, read func()) (next *Live, counts bool) {
 	return next, false
 }
 
+// Large reports whether any member is.
+func (all *Members) Large() bool {
+	for _, m := range all.byID {
+		if m.Large {
+			return true
+		}
+	}
+	return false
+}
+
 // canSkip reports whether all its verdicts are of all its ids together, and no two of those have left out one network's claims.
 func (g *Group) canSkip() bool {
 	if len(g.kin) > len(g.members) || g.joint != sameas.Only(len(g.members))-1 || g.graph.HasRelatives() || len(g.policy.Kept) > 0 {

@@ -111,6 +111,30 @@ func TestAReadOfBusyLinkedIDsCostsOnlyTheirLiveClaims(t *testing.T) {
 	}
 }
 
+func TestABusyFactListsItsSkippableInputsAgainOnlyWhenTheyChange(t *testing.T) {
+	const sources = 2000
+	p, page := linkedPicture(Limits{BusyClaims: 16}, policyWith(t, "1", inStep())), Span{Limit: 200}
+	for i := range sources {
+		p.Apply([]record.Record{report(tellerOf(0, i, 3), 1, int32(100*i), "open")})
+	}
+	must(t, p.Tend(true))
+	listed := func() *verdict.Input {
+		t.Helper()
+		got, members, _ := readLinked(t, p, LiveFor(page), page, false)
+		if want, _, _ := readLinked(t, p, nil, page, false); !reflect.DeepEqual(got, want) {
+			t.Fatalf("got  %+v\nwant %+v", got, want)
+		}
+		return &members[0].Skipped[0].Parts[0]
+	}
+	first := listed()
+	if p.Apply([]record.Record{report(tellerOf(0, sources, 3), 1, 100*sources, "open")}); listed() != first {
+		t.Error("a new source's report had them listed again")
+	}
+	if p.Apply([]record.Record{report(tellerOf(0, sources-page.Limit+10, 3), 2, 100*sources, "open")}); listed() == first {
+		t.Error("a claim that has been superseded is still among them")
+	}
+}
+
 // The twin is live among the other network's reports, and skippable among its own's.
 func TestATwinUnderAnotherIDRevivesAnEcho(t *testing.T) {
 	for network := range networks {

@@ -2,15 +2,26 @@ package run
 
 import (
 	"container/list"
+	"math"
 	"sync"
+	"sync/atomic"
 )
 
-// A cache keeps the parts of runs that were used last, up to a number of bytes.
+// A cache keeps the parts of runs that were used last, up to a number of bytes. Every move of a
+// cursor may come here, so it is in shards, which each have a lock and give up their oldest in turn.
 type cache struct {
-	mu          sync.Mutex
-	limit, size int
-	parts       map[partKey]*list.Element
-	order       list.List // of *part, the last used first
+	limit  int64
+	size   atomic.Int64
+	hand   atomic.Uint32 // the shard that gave up a part last
+	shards [1 << shardBits]shard
+}
+
+const shardBits = 4
+
+type shard struct {
+	mu    sync.Mutex
+	parts map[partKey]*list.Element
+	order list.List // of *part, the last used first
 }
 
 type partKey struct {
@@ -22,6 +33,8 @@ const (
 	headPart = -1 - iota
 	tellersPart
 	notedParts // less the offset of an entry's body; see Noted
+
+	sectionParts = math.MaxInt // less the number of a section of the index
 )
 
 // partBytes is about what the cache itself takes for a part.
@@ -35,11 +48,8 @@ type part struct {
 
 // cached returns a part of a run. Two who miss it at once both load it, so that
 // neither waits for the other's disk.
-func cached[T any](r *Run, which int, load func() (value T, size int, err error)) (T, error) {
-	c, key := &r.dir.cache, partKey{r.serial, which}
-	if which == tellersPart {
-		c = &r.dir.rolls
-	}
+func cached[T any](r *Run, c *cache, which int, load func() (value T, size int, err error)) (T, error) {
+	key := partKey{r.serial, which}
 	if value := c.get(key); value != nil {
 		return value.(T), nil
 	}
@@ -50,41 +60,57 @@ func cached[T any](r *Run, which int, load func() (value T, size int, err error)
 	return value, err
 }
 
+// lock returns the shard of a key, locked.
+func (c *cache) lock(key partKey) *shard {
+	const golden = 0x9e3779b97f4a7c15
+	s := &c.shards[(key.run*golden+uint64(key.part))*golden>>(64-shardBits)]
+	s.mu.Lock()
+	return s
+}
+
 func (c *cache) get(key partKey) any {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	e := c.parts[key]
+	s := c.lock(key)
+	defer s.mu.Unlock()
+	e := s.parts[key]
 	if e == nil {
 		return nil
 	}
-	c.order.MoveToFront(e)
+	s.order.MoveToFront(e)
 	return e.Value.(*part).value
 }
 
 func (c *cache) put(p *part) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.parts == nil {
-		c.parts = map[partKey]*list.Element{}
+	if int64(p.size) > c.limit {
+		return
 	}
-	if c.parts[p.key] == nil {
-		c.parts[p.key], c.size = c.order.PushFront(p), c.size+p.size
+	s := c.lock(p.key)
+	if s.parts == nil {
+		s.parts = map[partKey]*list.Element{}
 	}
-	for c.size > c.limit {
-		c.evict(c.order.Back())
+	if s.parts[p.key] == nil {
+		s.parts[p.key] = s.order.PushFront(p)
+		c.size.Add(int64(p.size))
+	}
+	s.mu.Unlock()
+	for c.size.Load() > c.limit {
+		s := &c.shards[c.hand.Add(1)%uint32(len(c.shards))]
+		s.mu.Lock()
+		c.evict(s, s.order.Back())
+		s.mu.Unlock()
 	}
 }
 
-func (c *cache) evict(e *list.Element) {
-	p := c.order.Remove(e).(*part)
-	delete(c.parts, p.key)
-	c.size -= p.size
+// evict takes an element of a shard that is locked, or nil.
+func (c *cache) evict(s *shard, e *list.Element) {
+	if e != nil {
+		p := s.order.Remove(e).(*part)
+		delete(s.parts, p.key)
+		c.size.Add(-int64(p.size))
+	}
 }
 
 func (c *cache) drop(key partKey) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if e := c.parts[key]; e != nil {
-		c.evict(e)
-	}
+	s := c.lock(key)
+	defer s.mu.Unlock()
+	c.evict(s, s.parts[key])
 }

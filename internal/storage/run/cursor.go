@@ -23,6 +23,9 @@ type Cursor struct {
 	page  int
 	err   error
 
+	section   *pages // of the index; nil until one is needed
+	sectionAt int    // its number
+
 	buffer          []byte // some pages, and slack
 	bufferAt        int    // its offset in the run
 	body, next, end int    // in the buffer: the entry's body, the next entry, and the end of the page
@@ -66,7 +69,7 @@ func (c *Cursor) Seek(key Key) bool {
 	if c.err != nil {
 		return false
 	}
-	if page := max(0, c.head.pages.after(c.page+1, key)-1); page != c.page {
+	if page := c.pageOf(key); page != c.page {
 		c.turnTo(page)
 	}
 	for c.Next(); c.Valid; c.Next() {
@@ -82,14 +85,18 @@ func (c *Cursor) turnTo(page int) {
 	if c.streak++; page != c.page+1 {
 		c.streak = 0
 	}
-	if c.page, c.body, c.next, c.end = page, 0, 0, 0; page >= c.head.pages.len() {
+	if c.page, c.body, c.next, c.end = page, 0, 0, 0; page >= c.head.index.pages {
 		return
 	}
-	at := c.head.pages.extent(page)
+	i, ok := c.sectionOf(page)
+	if !ok {
+		return
+	}
+	at := c.section.extent(i)
 	var err error
 	if c.keep && c.run.Saved() {
 		c.bufferAt = at.At
-		c.buffer, err = cached(c.run, at.At, func() ([]byte, int, error) {
+		c.buffer, err = cached(c.run, &c.run.dir.pages, at.At, func() ([]byte, int, error) {
 			b, err := c.run.read(at)
 			return b, len(b), err
 		})
@@ -120,7 +127,7 @@ func (c *Cursor) readAhead(page extent) (err error) {
 
 // Next moves to the next entry. The cursor must have been placed by Seek.
 func (c *Cursor) Next() {
-	if c.Found = false; c.next >= c.end && c.page < c.head.pages.len() {
+	if c.Found = false; c.next >= c.end && c.page < c.head.index.pages {
 		c.turnTo(c.page + 1)
 	}
 	if c.Valid = c.next < c.end && c.err == nil; !c.Valid {

@@ -8,7 +8,7 @@ import (
 	"example.org/entente/internal/model/record"
 )
 
-// A head is a run's index of pages, and the tables that its entries refer to.
+// A head is the top of a run's index, and the tables that its entries refer to.
 type head struct {
 	tellers extent
 	traits  uint8
@@ -17,7 +17,7 @@ type head struct {
 	eras    []era
 	moulds  []mould
 	sources sieve // empty unless it is a run of claims
-	pages   pages
+	index   index
 }
 
 // The traits of a run.
@@ -58,7 +58,7 @@ func (r *Run) reader(e extent) (Reader, error) {
 }
 
 func (r *Run) readHead() (*head, error) {
-	return cached(r, headPart, func() (*head, int, error) {
+	return cached(r, &r.dir.heads, headPart, func() (*head, int, error) {
 		in, err := r.reader(r.head)
 		if err != nil {
 			return nil, 0, err
@@ -69,8 +69,8 @@ func (r *Run) readHead() (*head, error) {
 		h.moulds = readList(&in, func() mould { return in.mould(h.eras) })
 		h.sources = readList(&in, in.Bits)
 		tables := in.at
-		h.pages = readPages(&in)
-		return h, tables + 16*len(h.words) + 24*len(h.eras) + 96*len(h.moulds) + h.pages.size(), in.cursor.err
+		h.index = readIndex(&in, r.head.At)
+		return h, tables + 16*len(h.words) + 24*len(h.eras) + 96*len(h.moulds) + h.index.size(), in.cursor.err
 	})
 }
 

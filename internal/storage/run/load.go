@@ -1,10 +1,6 @@
 package run
 
-import (
-	"sort"
-
-	"example.org/entente/internal/model/record"
-)
+import "example.org/entente/internal/model/record"
 
 // shortTexts is how many bytes of text a report may keep and be no load: a claim takes about as many itself.
 const shortTexts = 256
@@ -47,13 +43,17 @@ func (e *Entry) Load() (bytes int) {
 
 // Bulk returns the bytes of a thing's entries, to within a page. It reads only the index.
 func (r *Run) Bulk(thing string) (bytes int, _ error) {
-	h, err := r.readHead()
-	if err != nil {
-		return 0, err
+	c := Cursor{run: r}
+	if c.head, c.err = r.readHead(); c.err != nil {
+		return 0, c.err
 	}
-	x := &h.pages
-	for i := sort.Search(x.len(), func(i int) bool { return x.first(i).Thing >= thing }); i < x.len() && x.first(i).Thing == thing; i++ {
-		bytes += x.extent(i).Size
+	for page := c.pageOf(Key{Thing: thing}); page < c.head.index.pages; page++ {
+		i, ok := c.sectionOf(page)
+		if !ok || c.section.first(i).Thing > thing {
+			break
+		} else if c.section.first(i).Thing == thing {
+			bytes += c.section.extent(i).Size
+		}
 	}
-	return bytes, nil
+	return bytes, c.err
 }

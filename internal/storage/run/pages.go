@@ -5,7 +5,7 @@ import (
 	"sort"
 )
 
-// pages are a run's index. A store has over a million, so they are small, and have no pointers for the collector to follow.
+// pages are a section of a run's index, or its list of sections. They have no pointers for the collector to follow.
 type pages struct {
 	all   []page // and one after the last
 	names string // the thing and attribute of each one's first key
@@ -18,25 +18,48 @@ type page struct {
 	thing uint32 // twice the length of that, plus 1 for a fact
 }
 
-func readPages(in *Reader) pages {
-	n := in.Number()
-	if n > uint64(in.end-in.at) {
+// A pagesBuilder makes pages.
+type pagesBuilder struct {
+	all   []page
+	names []byte
+}
+
+func newPagesBuilder(n int) *pagesBuilder {
+	const usualName = 48
+	return &pagesBuilder{make([]page, 0, n+1), make([]byte, 0, n*usualName)}
+}
+
+// addKey adds a page that begins with the next key of an index.
+func (b *pagesBuilder) addKey(in *Reader) *page {
+	thing, name := in.Bytes(), uint32(len(b.names))
+	if b.names = append(append(b.names, thing...), in.Word()...); len(b.names) >= math.MaxInt32 {
 		in.fail()
-		n = 0
 	}
-	all, names, at := make([]page, n+1), make([]byte, 0, in.end-in.at), 0
-	for i := range all[:n] {
-		p, thing := &all[i], in.Bytes()
-		p.name, names = uint32(len(names)), append(append(names, thing...), in.Word()...)
-		p.thing = 2*uint32(len(thing)) + uint32(bit(in.Byte() == 1, 1))
-		e := in.extent(at)
-		if p.sum, p.at, at = e.Sum, at, at+e.Size; len(names) >= math.MaxInt32 {
-			in.fail()
-			return pages{all: all[n:]}
-		}
+	b.all = append(b.all, page{name: name, thing: 2*uint32(len(thing)) + uint32(bit(in.Byte() == 1, 1))})
+	return &b.all[len(b.all)-1]
+}
+
+// finish takes the offset at which the last page ends.
+func (b *pagesBuilder) finish(end int) *pages {
+	return &pages{append(b.all, page{at: end, name: uint32(len(b.names))}), string(b.names)}
+}
+
+// readPages reads the entries of so many pages, of which the first lies at an offset.
+func readPages(in *Reader, n, at int) *pages {
+	b := newPagesBuilder(n)
+	for range n {
+		p, e := b.addKey(in), in.extent(at)
+		p.sum, p.at, at = e.Sum, at, at+e.Size
 	}
-	all[n] = page{at: at, name: uint32(len(names))}
-	return pages{all, string(names)}
+	return b.finish(at)
+}
+
+// skipPage passes over a page's entry, and returns the size of the page.
+func skipPage(in *Reader) int {
+	in.Bytes()
+	in.Word()
+	in.Byte()
+	return in.extent(0).Size
 }
 
 func (x *pages) len() int { return len(x.all) - 1 }

@@ -34,6 +34,7 @@ func (all Cursors) Close() error {
 // What it finds there is valid until either moves.
 func (c *Cursor) Overtake(other *Cursor) {
 	c.readAs(other)
+	c.section, c.sectionAt = other.section, other.sectionAt
 	c.Key, c.Label, c.Valid = other.Key, other.Label, other.Valid && c.err == nil
 	c.page, c.buffer, c.bufferAt, c.body, c.next, c.end, c.streak = other.page, other.buffer, other.bufferAt, other.body, other.next, other.end, 0
 }

@@ -20,16 +20,17 @@ var ErrDamaged = errors.New("damaged run")
 // A Dir holds runs, and a bounded cache of their parts. It is safe for concurrent use.
 type Dir struct {
 	disk           host.Disk
-	cache          cache
-	rolls          cache // apart, since a roll costs hundreds of times as much as a page to make again
+	pages          cache
+	heads, rolls   cache // apart, since each costs hundreds of times as much as a page to make again
 	serial         atomic.Uint64
 	unsaved, saved atomic.Int64
 }
 
-// NewDir returns a Dir. With a nil disk, its runs cannot be saved. Its tables of
-// tellers may take twice as much as its pages and heads, which they do only where devices often restart.
+// NewDir returns a Dir. With a nil disk, its runs cannot be saved. Its heads may take so many bytes,
+// and its pages half as many. Its tables of tellers may take twice as many, which they do only where devices often restart.
 func NewDir(disk host.Disk, cacheBytes int) *Dir {
-	return &Dir{disk: disk, cache: cache{limit: cacheBytes}, rolls: cache{limit: 2 * cacheBytes}}
+	n := int64(cacheBytes)
+	return &Dir{disk: disk, pages: cache{limit: n / 2}, heads: cache{limit: n}, rolls: cache{limit: 2 * n}}
 }
 
 // Unsaved returns the bytes of the runs that are held in memory.
@@ -154,7 +155,7 @@ func (r *Run) Release() {
 	}
 	r.forget()
 	r.Close()
-	r.dir.cache.drop(partKey{r.serial, headPart}) // its pages, which are far fewer in the cache, age out
+	r.dir.heads.drop(partKey{r.serial, headPart}) // its pages age out
 	r.dir.rolls.drop(partKey{r.serial, tellersPart})
 	if name := r.name.Load(); name != nil {
 		r.dir.saved.Add(-int64(r.size))

@@ -96,8 +96,8 @@ func TestARunGivesBackEveryFieldAndFindsEveryKey(t *testing.T) {
 			t.Fatalf("sought %v and found %v, then %v", want[i].Key, c.Key, next.Key)
 		}
 	}
-	if d.cache.size > d.cache.limit {
-		t.Errorf("the cache has %d bytes", d.cache.size)
+	if size := d.pages.size.Load(); size > d.pages.limit {
+		t.Errorf("the cache has %d bytes", size)
 	}
 }
 

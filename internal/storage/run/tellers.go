@@ -92,7 +92,7 @@ func (r *Run) roll() (roll, error) {
 }
 
 func (r *Run) cachedRoll(generation uint32) (roll, error) {
-	return cached(r, tellersPart, func() (roll, int, error) {
+	return cached(r, &r.dir.rolls, tellersPart, func() (roll, int, error) {
 		all := roll{generation: generation}
 		h, err := r.readHead()
 		if err != nil {

@@ -54,44 +54,65 @@ func (d *drill) audit(ctx context.Context, m *Merge, polls [][]fleet.Poll) error
 			broke("P3", fmt.Sprintf("status counts %d observations of %s, whose clients saved %d", status.Observations[network], network, told))
 		}
 	}
-	if status != nil && !d.Faults && !d.KillStore && !d.KillZone && !d.KillHub && d.History == 0 && d.Soak == 0 && len(d.Resize) == 0 {
+	if status != nil && !d.mayHaveRestarted() {
 		if err := d.countFetched(ctx, &m.Check); err != nil {
 			return err
 		}
 	}
-	findings, orders := make([]*check.Findings, len(d.lab.Order)), make([]fleet.Order, len(d.lab.Order))
-	earlier := make([][]string, len(d.lab.Order)) // what was wrong with the holdings in passes that were made again
-	if err := each(d.lab.Order, func(i int, _ string) (err error) {
-		// Networks may cross, or state lost time, after the merge. The model and the answers must have had the same order of eras.
-		const mostPasses = 3
-		for pass := 1; ; pass++ {
-			if findings[i], orders[i], err = d.examine(ctx, i, polls[i]); err != nil || pass == mostPasses {
-				return err
-			}
-			if changed, err := d.crossedSince(ctx, i, orders[i]); err != nil || !changed {
-				return err
-			}
-			d.say("checking %s again, since its order of eras has changed; this sets aside %q", d.lab.Order[i], findings[i].Problems)
-			earlier[i] = append(earlier[i], check.Compare(d.told, findings[i].Held)...)
-		}
+	passes := make([][]examination, len(d.lab.Order))
+	if err := each(passes, func(i int, _ []examination) (err error) {
+		passes[i], err = d.examineUnderOneOrder(ctx, i, polls[i])
+		return err
 	}); err != nil {
 		return err
 	}
-	for i, found := range findings {
-		in := " in " + d.lab.Order[i]
-		broke("P1-P3"+in, append(earlier[i], check.Compare(d.told, found.Held)...)...)
-		broke("P4, P6"+in, found.Problems...)
-		broke("picture time"+in, found.Premature...)
-		m.Check.Glimpsed.Add(found.Glimpsed)
-		tested, wrong := found.Envelope.Misorders(orders[i], d.tolerance().Milliseconds())
-		broke("P7"+in, wrong[:min(len(wrong), 5)]...)
-		m.Check.Modelled += found.Modelled
-		m.Check.OrderClaims += tested
-		m.Check.Eras = len(found.Envelope)
+	for i, all := range passes {
+		in, last := " in "+d.lab.Order[i], all[len(all)-1]
+		// The holdings and the claims of order must be right in every pass. Only verdicts need the order to have stood still.
+		for _, pass := range all {
+			broke("P1-P3"+in, check.Compare(d.told, pass.Held)...)
+			tested, wrong := pass.Envelope.Misorders(pass.order, d.tolerance().Milliseconds())
+			broke("P7"+in, wrong[:min(len(wrong), 5)]...)
+			m.Check.OrderClaims += tested
+		}
+		broke("P4, P6"+in, last.Problems...)
+		broke("picture time"+in, last.Premature...)
+		m.Check.Glimpsed.Add(last.Glimpsed)
+		m.Check.Modelled += last.Modelled
+		if m.Check.Eras = len(last.Envelope); i == 0 {
+			m.Check.take(&last.Figures)
+		}
 	}
-	m.Check.take(&findings[0].Figures)
 	m.Check.Seconds = time.Since(start).Seconds()
 	return nil
+}
+
+// mayHaveRestarted reports whether some store may have forgotten its count of what it has fetched.
+func (d *drill) mayHaveRestarted() bool {
+	fromSnapshot := d.Again || len(d.report.Merges) > 1
+	return fromSnapshot || d.Faults || d.KillStore || d.KillZone || d.KillHub || d.History > 0 || d.Soak > 0 || len(d.Resize) > 0
+}
+
+// An examination is one pass over all that a network holds, with the order of eras that the model was given.
+type examination struct {
+	*check.Findings
+	order fleet.Order
+}
+
+// examineUnderOneOrder examines a network again if it crossed, or stated lost time, meanwhile, since the
+// model and the answers may then have had different orders of eras. It returns every pass, of at most three.
+func (d *drill) examineUnderOneOrder(ctx context.Context, network int, polls []fleet.Poll) (passes []examination, _ error) {
+	const mostPasses = 3
+	for {
+		found, order, err := d.examine(ctx, network, polls)
+		if passes = append(passes, examination{found, order}); err != nil || len(passes) == mostPasses {
+			return passes, err
+		}
+		if changed, err := d.crossedSince(ctx, network, order); err != nil || !changed {
+			return passes, err
+		}
+		d.say("checking %s again, since its order of eras has changed; this sets aside %q", d.lab.Order[network], found.Problems)
+	}
 }
 
 // tolerance is how well true time is known. Devices' times are recovered to 2 ms. Across machines their clocks part too.

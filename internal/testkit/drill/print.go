@@ -159,6 +159,9 @@ func (r *Report) printAfterwards(line lineFunc) {
 
 func (l Latency) String() string {
 	s := fmt.Sprintf("median %.1f ms, 99%% %.1f ms, slowest %.0f ms; %s calls", l.P50MS, l.P99MS, l.SlowestMS, count(l.Calls))
+	if l.NotFound > 0 {
+		s += fmt.Sprintf(", %s found nothing", count(l.NotFound))
+	}
 	if l.Errors > 0 {
 		s += fmt.Sprintf(", %d failed (%s)", l.Errors, l.FirstError)
 	}

@@ -116,6 +116,7 @@ type Merge struct {
 type Latency struct {
 	Calls      int64   `json:"calls"`
 	Errors     int64   `json:"errors"`
+	NotFound   int64   `json:"not_found,omitempty"`
 	FirstError string  `json:"first_error,omitempty"`
 	P50MS      float64 `json:"p50_ms"`
 	P99MS      float64 `json:"p99_ms"`
@@ -124,7 +125,7 @@ type Latency struct {
 
 func latencyOf(l fleet.Latencies) Latency {
 	ms := func(q float64) float64 { return float64(l.Quantile(q)) / 1000 }
-	return Latency{l.Count, l.Errors, l.FirstError, ms(0.5), ms(0.99), ms(1)}
+	return Latency{l.Count, l.Errors, l.NotFound, l.FirstError, ms(0.5), ms(0.99), ms(1)}
 }
 
 // Check is what the checker went through, and what it measured on the way.

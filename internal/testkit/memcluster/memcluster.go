@@ -30,6 +30,7 @@ type Cluster struct {
 	Net     *memnet.Net
 	Stores  []*Machine
 	outside http.RoundTripper
+	named   int
 }
 
 // A Machine is one store. Its Node is that of its latest start.
@@ -67,10 +68,8 @@ func RunReaching(t *testing.T, stores int, outside http.RoundTripper, test func(
 	synctest.Test(t, func(t *testing.T) {
 		c := &Cluster{T: t, outside: outside, Net: memnet.New(1, func(string, string) memnet.Path { return memnet.Path{Delay: 200 * time.Microsecond} })}
 		var specs []admin.Spec
-		for i := range stores {
-			name := fmt.Sprint("store-", i)
-			specs = append(specs, admin.Spec{Name: name, Role: trust.RoleStore, Address: name + ":1", URL: "https://" + name + ":2"})
-			c.Stores = append(c.Stores, &Machine{Name: name, Disk: memdisk.New(1, time.Millisecond)})
+		for range stores {
+			specs = append(specs, c.provision())
 		}
 		var err error
 		c.Founded, err = admin.New("norvale", 3, specs...)
@@ -86,12 +85,33 @@ func RunReaching(t *testing.T, stores int, outside http.RoundTripper, test func(
 			time.Sleep(time.Minute) // for calls that outlive their callers
 		}()
 		for _, m := range c.Stores {
-			c.Check(store.Provision(m.Disk.Mount()))
 			c.Start(m)
 		}
 		c.AwaitReady()
 		test(c)
 	})
+}
+
+// provision adds a machine with a new disk.
+func (c *Cluster) provision() admin.Spec {
+	m := &Machine{Name: fmt.Sprint("store-", c.named), Disk: memdisk.New(1, time.Millisecond)}
+	c.Check(store.Provision(m.Disk.Mount()))
+	c.Stores, c.named = append(c.Stores, m), c.named+1
+	return admin.Spec{Name: m.Name, Role: trust.RoleStore, Address: m.Name + ":1", URL: "https://" + m.Name + ":2"}
+}
+
+// Replace moves a store's partitions to a new one, and then does away with it. It may be down.
+func (c *Cluster) Replace(old *Machine) {
+	c.Stores = slices.DeleteFunc(slices.Clone(c.Stores), func(m *Machine) bool { return m == old })
+	c.Check(c.Founded.Add(c.Stores[0].Board.State().Documents()...))
+	added := c.provision()
+	c.Check(c.Founded.Change(admin.Change{Add: []admin.Spec{added}, Drain: []string{old.Name}}))
+	c.Founded.Nodes[added.Name].Documents = c.Founded.State.Documents()
+	c.Start(c.Stores[len(c.Stores)-1])
+	if old.Stop != nil {
+		defer old.Stop()
+	}
+	c.AwaitReady()
 }
 
 // Start starts a store that is down.
@@ -118,9 +138,13 @@ func (c *Cluster) Start(m *Machine) {
 	}
 }
 
-// AwaitReady waits until every store is ready.
+// AwaitReady waits until every store is ready under the latest map alone.
 func (c *Cluster) AwaitReady() {
-	for began := time.Now(); slices.ContainsFunc(c.Stores, func(m *Machine) bool { return !m.Store.Ready() }); time.Sleep(100 * time.Millisecond) {
+	unready := func(m *Machine) bool {
+		maps := m.Board.State().MapsInUse()
+		return len(maps) != 1 || maps[0].ID != c.Founded.State.LatestMap().ID || !m.Store.Ready()
+	}
+	for began := time.Now(); slices.ContainsFunc(c.Stores, unready); time.Sleep(100 * time.Millisecond) {
 		if time.Since(began) > time.Minute {
 			c.Fatal("the stores are not ready")
 		}

@@ -47,7 +47,7 @@ func (h *history) ageless(what string, n *network, began time.Duration, v answer
 			made, mayBeDue = min(made, r.saved)-r.wait, mayBeDue || dueByWait(r) || h.mayHaveComeAgain(r)
 		} else if in.Earliest == nil { // a summary gives no number
 			mayBeDue = mayBeDue || slices.ContainsFunc(h.reports, func(r *report) bool {
-				return r.network == in.Network && r.source == in.Source && r.Thing == v.Thing && r.Attribute == v.Attribute && (dueByWait(r) || h.mayHaveComeAgain(r))
+				return r.network == in.Network && r.source == in.Source && r.Thing == v.Thing && r.Attribute == v.Attribute && (dueByWait(r) || in.Value != nil && r.Value == *in.Value && h.mayHaveComeAgain(r))
 			})
 		}
 		supported, mayBeFresh = true, mayBeFresh || began < made+freshFor+ageSlack

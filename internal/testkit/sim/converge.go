@@ -59,7 +59,7 @@ func (w *world) converge() {
 
 // agreed says how the stores still differ from the history, or from each other.
 func (w *world) agreed() error {
-	want := w.history.shareable()
+	want, recallable := w.history.shareable(), w.history.recallable()
 	var first *client.Status
 	for _, n := range w.networks {
 		if err := n.ready(); err != nil {
@@ -79,8 +79,12 @@ func (w *world) agreed() error {
 			if first == nil {
 				first = status
 			}
-			if !maps.Equal(status.Observations, want) {
-				return fmt.Errorf("%s counts %v, and devices made %v", m.name, status.Observations, want)
+			made := maps.Clone(want)
+			for origin, most := range recallable {
+				made[origin] = min(max(status.Observations[origin], want[origin]-most), want[origin])
+			}
+			if !maps.Equal(status.Observations, made) {
+				return fmt.Errorf("%s counts %v, and devices made %v, of which %v may be recalled", m.name, status.Observations, want, recallable)
 			}
 			if !showTheSame(status, first) || status.JointDigest == "" {
 				return fmt.Errorf("%s has %+v, and the first store %+v", m.name, *status, *first)
@@ -152,7 +156,7 @@ func (n *network) audit(m *machine) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, r := range h.reports {
-		if !held[r.key] && !r.HomeOnly {
+		if !held[r.key] && !r.HomeOnly && (r.network == n.name || !h.mayBeRecalled(r)) {
 			h.breach("P2", "%s counts everything, but its history lacks %v", m.name, r.key)
 		}
 	}

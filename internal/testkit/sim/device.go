@@ -51,9 +51,18 @@ func (n *network) enrol(steady bool) *device { return n.enrolAt("", steady) }
 
 // enrolAt is enrol with a level, unless that is empty.
 func (n *network) enrolAt(level string, steady bool) *device {
+	return n.enrolAs(fmt.Sprint("crew-", len(n.devices)), "0", level, steady)
+}
+
+// enrolAnew gives a device's name to another, at another level, as can happen after a loss.
+func (d *device) enrolAnew(level string) *device {
+	return d.network.enrolAs(d.claims.Name, "anew", level, d.steady)
+}
+
+func (n *network) enrolAs(name, boot, level string, steady bool) *device {
 	w, year := n.w, 365*24*time.Hour
-	d := &device{network: n, steady: steady, boot: "0", random: w.fork(), claims: trust.Claims{
-		Role: trust.RoleSource, Name: fmt.Sprint("crew-", len(n.devices)),
+	d := &device{network: n, steady: steady, boot: boot, random: w.fork(), claims: trust.Claims{
+		Role: trust.RoleSource, Name: name,
 		Authority: n.name + " authority", Level: cmp.Or(level, oneOf(w.random, treaty.ExampleLevels(n.name)...)),
 	}}
 	d.clock = w.newClock(oneOf[int64](w.random, 0, timeline.DevicePPM-1, 1-timeline.DevicePPM),

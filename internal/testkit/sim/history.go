@@ -192,6 +192,29 @@ func (h *history) mayStayHome(r *report) bool {
 	})
 }
 
+// mayBeRecalled reports whether a shareable report repeats one of its own network that is home-only, and
+// came after it. It is then owed to no partner, and its network may show it in either lane, or in both. The caller holds h.mu.
+func (h *history) mayBeRecalled(r *report) bool {
+	if r.HomeOnly || r.Repeats == nil || r.Repeats.Network != r.network {
+		return false
+	}
+	original := h.byKey[key{r.network, r.Repeats.Source, r.Repeats.Boot, r.Repeats.Seq}]
+	return original != nil && original.HomeOnly && original.saved >= r.made.from
+}
+
+// recallable counts those, by origin.
+func (h *history) recallable() map[string]int64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	counts := map[string]int64{}
+	for _, r := range h.reports {
+		if h.mayBeRecalled(r) {
+			counts[r.network]++
+		}
+	}
+	return counts
+}
+
 // lastThing returns the thing of a network's latest saved report.
 func (h *history) lastThing(n *network) string {
 	h.mu.Lock()

@@ -83,7 +83,7 @@ func (h *history) checkPictures() {
 				continue
 			}
 			if b.reports++; !r.HomeOnly || r.network == g.network {
-				unsure = unsure || r.saved >= owed[r.network] || g.call.from < r.hiddenUntil
+				unsure = unsure || r.saved >= owed[r.network] || g.call.from < r.hiddenUntil || h.mayBeRecalled(r)
 			}
 		}
 		if g.homeOnly {

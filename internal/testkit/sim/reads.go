@@ -99,10 +99,15 @@ func (h *history) original(what string, n *network, fact answer.Key, p answer.Pr
 		h.breach("P2", "%s: nobody made %v", what, k)
 		return nil
 	}
-	if seen[k] {
+	// A recalled repeat's twin is another record, so the repeat may be there too if it had crossed.
+	form := k
+	if form.boot += " as it was saved"; p.HomeOnly && r.network == n.name && h.mayBeRecalled(r) {
+		form.boot, p.HomeOnly, p.ID = k.boot+" as its twin", false, r.id
+	}
+	if seen[form] {
 		h.breach("P3", "%s: %v appears twice", what, k)
 	}
-	seen[k] = true
+	seen[k], seen[form] = true, true
 	// A repeat or withdrawal of a home-only report stays at home, as its receipt will say.
 	if r.saved == never && p.HomeOnly {
 		h.keptHome(r)
@@ -145,7 +150,7 @@ func (h *history) covers(what string, n *network, began time.Duration, unconfirm
 		case r.network == n.name:
 			h.breach("P1", "%s: lacks %v, saved at %s", what, r.key, r.saved)
 			return
-		case !r.HomeOnly:
+		case !r.HomeOnly && !h.mayBeRecalled(r):
 			s.omits[r.network] = min(s.omits[r.network], r.saved)
 		}
 	}
@@ -186,7 +191,7 @@ func (n *network) readFact(ctx context.Context, thing string, stores ...*machine
 	}
 	h.covers(what, n, began, fact.Unconfirmed, picturePoints(thing, fact.Imports), func(r *report) bool {
 		return r.Thing != thing || r.Attribute != "status" || r.HomeOnly || !firstHand(r) ||
-			latest[key{r.network, r.source, r.boot, 0}] >= r.seq ||
+			latest[key{r.network, r.source, r.boot, 0}] >= r.seq || h.mayHaveLapsed(r) ||
 			fact.FromSummary && fact.Imports[r.network].Summary && (said[key{network: r.network, source: r.source}] >= r.made.to || h.mayBeCold(r))
 	})
 	if len(fact.Inputs) > 0 {
@@ -199,6 +204,21 @@ func (n *network) readFact(ctx context.Context, thing string, stores ...*machine
 		h.sameVerdict(what, fmt.Sprint(fact.PolicyVersion, inputs), fact.Verdict)
 	}
 	return nil
+}
+
+// mayHaveLapsed reports whether a report's own source, or three others of its level, have reported on its fact four weeks later. The caller holds h.mu.
+func (h *history) mayHaveLapsed(r *report) bool {
+	const fourWeeks = 28 * 24 * time.Hour
+	if h.w.now()-r.made.from < fourWeeks {
+		return false
+	}
+	followers := map[string]bool{}
+	for _, y := range h.reports {
+		if firstHand(y) && y.network == r.network && y.level == r.level && y.Thing == r.Thing && y.Attribute == r.Attribute && y.made.to-r.made.from > fourWeeks {
+			followers[y.source] = true
+		}
+	}
+	return followers[r.source] || len(followers) >= 3
 }
 
 func firstHand(r *report) bool { return r.Repeats == nil && r.Bulletin == "" }
@@ -272,10 +292,11 @@ func (n *network) status(ctx context.Context, stores ...*machine) (*client.Statu
 	slices.SortStableFunc(inOrder, func(a, b *report) int { return int(a.saved - b.saved) })
 	counted, left := map[*report]bool{}, map[string]int64{}
 	for _, r := range inOrder {
-		if !r.HomeOnly && !n.mayLack(r, began, status.Unconfirmed) {
+		uncounted := r.HomeOnly || h.mayBeRecalled(r)
+		if !uncounted && !n.mayLack(r, began, status.Unconfirmed) {
 			left[r.network]++
 		}
-		counted[r] = r.HomeOnly || left[r.network] <= status.Observations[r.network]
+		counted[r] = uncounted || left[r.network] <= status.Observations[r.network]
 	}
 	h.covers(what, n, began, status.Unconfirmed, importPoints(status.Imports), func(r *report) bool { return counted[r] })
 	return status, nil

@@ -82,7 +82,7 @@ func (n *network) holdsOnly(owed func(thing string) bool) error {
 			return err
 		}
 		h.mu.Lock()
-		i := slices.IndexFunc(h.reports, func(r *report) bool { return owed(r.Thing) && !r.HomeOnly && !held[r.id] })
+		i := slices.IndexFunc(h.reports, func(r *report) bool { return owed(r.Thing) && !r.HomeOnly && !h.mayBeRecalled(r) && !held[r.id] })
 		h.mu.Unlock()
 		if i >= 0 {
 			return fmt.Errorf("%s lacks %v", m.name, h.reports[i].key)

@@ -163,3 +163,23 @@ func TestACloneThatHasRebooted(t *testing.T) {
 		}
 	}
 }
+
+// Two all-clears of different boots pass each other, so one machine's numbers come to cover a report that it never knew of.
+func TestAClosureThatWaitedMeetsItsClonesLaterAllClear(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	d := enrolDevice(t, l, "crew")
+	d.say("road/1", "open").send()
+	original, clone := &twin{device: d, resume: d.image()}, &twin{device: d, resume: d.image()}
+	original.do(func() { d.say("road/2", "open").say("road/3", "open").say("bridge/1", "open").send() })
+	original.do(func() { d.say("bridge/1", "closed") })
+	clone.do(func() {
+		d.boot = "second"
+		d.pass(l, time.Minute)
+		must(t, d.open().Refresh(t.Context()))
+		d.say("bridge/1", "open").send()
+	})
+	original.do(d.send)
+	if fact, err := l.Operator("norvale").Fact(t.Context(), "bridge/1", "status"); err != nil || fact.Value.Text != "closed" {
+		t.Errorf("the bridge is %s %s, %v", fact.Status, fact.Value.Text, err)
+	}
+}

@@ -257,7 +257,7 @@ class Client:
         fresh = json.loads(reply.headers.get("Entente-Freshness", "{}"))
         if reply.status == 200 and path == "/v1/observations" and body is None:
             return 200, {**fresh, "observations": [json.loads(line) for line in text.splitlines()]}
-        return reply.status, {**fresh, **(json.loads(text) if text[:1] == "{" else {"text": text})}
+        return reply.status, {**fresh, **(json.loads(text) if text[:1] == "{" and (path != "/v1/audit" or reply.status != 200) else {"text": text})}
 
     def peek(self, path, at=None, **query):
         """Makes a call that only steers the run, and is not recorded."""

@@ -213,7 +213,7 @@ func (a *Audit) Finish(ctx context.Context) (*Findings, error) {
 		}
 		found.Modelled++
 		v := a.Model.Decide(f.held)
-		if how := v.differs(&got.Verdict); how != "" && !a.Model.isContestedByACopy(f.held, &got.Verdict) && len(found.Problems) < maxProblems {
+		if how := v.differs(&got.Verdict); how != "" && !a.Model.isExplainedByCopies(f.held, v, &got.Verdict) && len(found.Problems) < maxProblems {
 			found.Problems = append(found.Problems, fmt.Sprintf("%s %s %s", f.Thing, f.Attribute, how))
 		}
 		a.reviewGlimpses(f, got, found)

@@ -198,10 +198,10 @@ func TestACopyExcusesOnlyAContestThatItsInputShows(t *testing.T) {
 		got := &answerOf(m.Decide(again)).Verdict
 		for i := range got.Inputs {
 			if in := &got.Inputs[i]; in.Source == c.source {
-				in.Era, in.Latest = all[0].Stamp.Era.Name(), new(all[0].Stamp.Era.Label(0).Add(24*time.Hour))
+				in.Era, in.Latest = all[0].Stamp.Era.Name(), new(all[0].Stamp.Era.Label(175*time.Minute))
 			}
 		}
-		if c.spoil(got); m.Decide(all).differs(got) == "" || m.isContestedByACopy(all, got) != c.sound {
+		if c.spoil(got); m.Decide(all).differs(got) == "" || m.isExplainedByCopies(all, m.Decide(all), got) != c.sound {
 			t.Errorf("%s: %s %v by %s is judged wrongly", name, got.Status, got.Value, got.Rule)
 		}
 	}
@@ -231,6 +231,49 @@ func TestModel(t *testing.T) {
 	} {
 		if v := m.Decide(c.held); fmt.Sprint(v.Status, " ", v.Value, " ", v.Rule) != c.want {
 			t.Errorf("got %s %v %s, want %s", v.Status, v.Value, v.Rule, c.want)
+		}
+	}
+}
+
+// Step 2 gives a report that came again its first copy's earliest, from which older reports go on fading.
+func TestAReportThatCameAgainKeepsItsStart(t *testing.T) {
+	m := model(t, world{})
+	all := []Held{held("norvale", "old", 2, "road/1", "open", 0), held("norvale", "weak", 0, "road/1", "closed", 3*3600)}
+	weightOfOld := func() int64 {
+		inputs := m.Decide(all).inputs
+		return inputs[slices.IndexFunc(inputs, func(c *claim) bool { return c.Source == "old" })].weight
+	}
+	once := weightOfOld()
+	if all[1].cameAgain = true; weightOfOld() != once {
+		t.Errorf("the older report weighs %d beside a copy, and %d without", weightOfOld(), once)
+	}
+}
+
+// A report that came again fades from its last copy.
+func TestACopyExcusesOtherWeightsButNoOtherSettledValue(t *testing.T) {
+	m := model(t, world{})
+	for name, c := range map[string]struct {
+		value         string // of the report that came again
+		grade, others int    // of that, and of the newer one
+		sound         bool
+	}{
+		"it weighs more, and still loses": {"restricted", 0, 4, true},
+		"it wins":                         {"restricted", 4, 0, false},
+		"it is an all-clear":              {"open", 0, 4, false},
+	} {
+		all := []Held{held("norvale", "again", c.grade, "road/1", c.value, 0), held("norvale", "newer", c.others, "road/1", "open", 6*3600)}
+		all[0].Confidence, all[1].Confidence = 40, 40 // so that neither sets the other aside
+		again := slices.Clone(all)
+		again[0].Stamp.Latest, again[0].cameAgain = all[1].Stamp.Latest, true
+		got, without := &answerOf(m.Decide(again)).Verdict, m.Decide(all)
+		for i := range got.Inputs {
+			if in := &got.Inputs[i]; in.Source == "again" {
+				in.Era = again[0].Stamp.Era.Name()
+				_, in.Latest = again[0].Stamp.Labels()
+			}
+		}
+		if got.Status != "settled" || without.differs(got) == "" || m.isExplainedByCopies(all, without, got) != c.sound {
+			t.Errorf("%s: %s %v by %s is judged wrongly", name, got.Status, got.Value, got.Rule)
 		}
 	}
 }

@@ -19,7 +19,7 @@ type Held struct {
 	ID      record.ID // needed only where the fact has rulings
 	Revoked bool      // its source is
 
-	cameAgain bool // see isContestedByACopy
+	cameAgain bool // see isExplainedByCopies
 }
 
 // A Model is internal/model/verdict/README.md written out plainly, with no thought for speed. It
@@ -55,7 +55,8 @@ type claim struct {
 	mayHold              bool   // it is a telling that step 4 has flagged, and that can hold
 	outrun               bool   // an earlier name of its series was told after it
 	start                *int64 // a bulletin's from step 5 on, if step 4.2 has lowered it
-	mayBeRetry           bool   // it is a renumbered warning, or came again, and so has no start after step 3.5
+	mayBeRetry           bool   // it is a renumbered warning, or came again
+	startless            bool   // it is the former, and so has no start after step 3.5
 	unlistedIssuer       bool
 	lowered              bool // from its issuer's class
 	lent                 bool // it has that class, which is above its teller class
@@ -63,6 +64,7 @@ type claim struct {
 	standsFor         *claim // if it is a marker, the last of the claims that it stands for
 	anyNumber         bool   // it is a marker of values that are not remembered, and its rule has no hazards
 	ended, disordered bool   // see weighMarkers
+	suspect           bool   // it is a report that a lapsed one may have replaced
 
 	weighed        []record.ID // by a ruling
 	markedReplaced bool
@@ -149,7 +151,7 @@ func (k clock) bound(c *claim, ticks int32, sign int64) (int64, bool) {
 }
 
 func (k clock) earliest(c *claim) (int64, bool) {
-	if c.mayBeRetry {
+	if c.startless {
 		return 0, false
 	} else if c.start != nil && k.grain > 1 {
 		return *c.start - (*c.start%k.grain+k.grain)%k.grain, *c.start != math.MinInt64
@@ -287,11 +289,11 @@ func (m *Model) latestOfWitnesses(claims []*claim) {
 			for _, x := range where(renumbered, func(x *claim) bool {
 				return slices.Contains(latest, x) && m.ruleFor(x.Thing, x.Attribute).warning(x.value)
 			}) {
-				x.mayBeRetry = x.Stamp.Start() <= x.Stamp.Latest
+				x.startless = x.Stamp.Start() <= x.Stamp.Latest
 			}
 			for _, x := range latest {
 				r := m.ruleFor(x.Thing, x.Attribute)
-				x.mayBeRetry = x.mayBeRetry || x.cameAgain && r.graded() && !r.AllClear(x.value)
+				x.mayBeRetry = x.startless || x.cameAgain && r.graded() && !r.AllClear(x.value)
 			}
 		} else if isRuling(told[0]) {
 			keepReplacedRulings(told)
@@ -393,12 +395,17 @@ func (m *Model) cool(inputs []*claim, r rule) {
 	k := m.coarse()
 	for g, alike := range groupBy(firstHand, func(c *claim) kin { return kin{cmp.Or(c.standsFor, c).era(), c.class} }) {
 		covering := where(left(firstHand), func(y *claim) bool { return m.credible(y, r) && y.class >= g.class && y.Network == g.era.Network })
-		covering = where(covering, func(y *claim) bool { return y.Stamp.Era >= g.era.ID })
+		covering = where(covering, func(y *claim) bool { return y.Stamp.Era >= g.era.ID && !y.suspect })
 		lead, leadOfListed := k.leadOf(covering), k.leadOf(where(covering, r.lists))
 		for _, x := range alike {
 			listsAnEnd := isOwnListing(x) && x.Extra.Until() != 0 && !r.warning(x.value)
 			timed := cmp.Or(x.standsFor, x)
 			x.cold = !listsAnEnd && lead(timed) > r.Window.Milliseconds() && (!r.takesAnyValue() || !r.lists(x) || leadOfListed(timed) > r.Window.Milliseconds())
+		}
+	}
+	if slices.ContainsFunc(inputs, isLiveSuspect) {
+		for _, x := range where(firstHand, func(c *claim) bool { return c.role == "lapsed" }) {
+			x.cold = false
 		}
 	}
 	give("set-aside", where(left(firstHand), func(c *claim) bool { return c.cold }))

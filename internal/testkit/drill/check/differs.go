@@ -2,9 +2,12 @@ package check
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"strconv"
 
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
 )
 
 // mayHaveCopy reports whether the copies of retries could list a claim as an input that
@@ -17,18 +20,40 @@ func (m *Model) mayHaveCopy(c *claim) bool {
 	return c.outnumbered && !c.bounded()
 }
 
-// isContestedByACopy reports whether an answer is just what the model gives once it knows which reports came again.
-// Such a report may have been said anew, and so can take a margin away. An export shows its first copy, and an input its last.
-func (m *Model) isContestedByACopy(held []Held, got *answer.Verdict) bool {
+// isExplainedByCopies reports whether an answer is just what the model gives once it knows which reports came again. An export shows
+// such a report's first copy, and an input its last. It may have been said anew, and so can take a margin away, or weigh otherwise.
+// That excuses a contest or other weights, and never another settled value than the model's without.
+func (m *Model) isExplainedByCopies(held []Held, without Verdict, got *answer.Verdict) bool {
+	if got.Rule != "no-margin" && (got.Status != without.Status || got.Value != without.Value) {
+		return false
+	}
 	held = slices.Clone(held)
 	for i := range held {
 		h := &held[i]
+		if r := m.ruleFor(h.Thing, h.Attribute); !r.graded() || r.AllClear(h.Value) {
+			continue // only a warning or a restriction is timed by its last copy
+		}
 		_, latest := h.Stamp.Labels()
-		h.cameAgain = latest != nil && slices.ContainsFunc(got.Inputs, func(in answer.Input) bool {
-			return nameOf(&in) == (&claim{Held: h}).name() && in.Latest != nil && (in.Era != h.Stamp.Era.Name() || in.Latest.After(*latest))
-		})
+		if k := slices.IndexFunc(got.Inputs, func(in answer.Input) bool {
+			return nameOf(&in) == (&claim{Held: h}).name() && latest != nil && in.Latest != nil && (in.Era != h.Stamp.Era.Name() || in.Latest.After(*latest))
+		}); k >= 0 {
+			h.Stamp, h.cameAgain = m.fromFirstToLast(h, &got.Inputs[k]), true
+		}
 	}
-	return got.Rule == "no-margin" && m.Decide(held).differs(got) == ""
+	return m.Decide(held).differs(got) == ""
+}
+
+// fromFirstToLast returns the stamp that step 2 gives a report that came again.
+func (m *Model) fromFirstToLast(first *Held, last *answer.Input) record.Stamp {
+	number, _ := strconv.ParseUint(last.Era, 10, 64) // a wrong one explains nothing
+	era := record.Era(number)
+	s := record.Stamp{Era: era, Latest: int32(last.Latest.Sub(era.Label(0)) / record.Tick)}
+	ms, related := m.Order.Floor(Era{first.Network, first.Stamp.Era}, int64(first.Stamp.Earliest)*tickMS, Era{first.Network, era})
+	if !related || !first.Stamp.Bounded() {
+		return s.Unbound(record.UnknownWait)
+	}
+	s.Earliest = int32(math.Floor(float64(ms) / float64(tickMS)))
+	return s
 }
 
 // A name is an input's identity, and a line all that is compared of it.

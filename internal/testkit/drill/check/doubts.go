@@ -167,7 +167,7 @@ func (j *judgement) coldDoubt(d *claim) bool {
 	}
 	asReport := []*claim{{Held: d.Held, value: d.value, class: max(d.class, 0), role: "doubt"}}
 	for _, c := range j.reports {
-		asReport = append(asReport, &claim{Held: c.Held, value: c.value, class: c.class, confidence: c.confidence, mayBeRetry: c.mayBeRetry})
+		asReport = append(asReport, &claim{Held: c.Held, value: c.value, class: c.class, confidence: c.confidence, mayBeRetry: c.mayBeRetry, startless: c.startless})
 	}
 	j.cool(asReport, j.rule)
 	return asReport[0].cold

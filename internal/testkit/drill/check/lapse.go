@@ -261,22 +261,62 @@ func (j *judgement) mayCount(marker *claim) bool {
 		return !j.overtakenBy(where(j.counted, r.lists), r)(c, c.class)
 	case j.overtaken(c, max(c.class, 0)):
 		return false
-	case credible && (!r.AnyClassAnswers || !j.overtaken(c, j.Treaty.CredibleClass)), unmapped(marker):
+	case credible && (!r.AnyClassAnswers || !j.overtaken(c, j.Treaty.CredibleClass)), unmapped(marker), len(j.rulings) > 0:
 		return true
 	}
 	return j.coarse().leadOf(j.counted)(c)/r.HalfLife.Milliseconds() < int64(bits.Len(uint(j.Treaty.Classes[c.class].Weight*1000)))
 }
 
-// lapsedCauses returns the markers and bulletins that queue the fact as lapsed.
+// lapsedCauses returns the entries that queue the fact as lapsed.
 func (j *judgement) lapsedCauses() []*claim {
+	told := slices.ContainsFunc(j.inputs, func(c *claim) bool { return c.role == "lapsed" && c.lineage() == "bulletin" && j.mayCount(c) })
 	return where(j.inputs, func(c *claim) bool {
 		warier := j.rule.caution(c.value, j.Value) < 0 && j.disagrees(c)
 		named := slices.ContainsFunc(j.settling, func(ruling *claim) bool {
 			return j.weighs(ruling, c) && (c.role != "lapsed" || j.coarse().leadOf([]*claim{ruling})(c.standsFor) > 0)
 		})
 		if c.role != "lapsed" {
-			return c.disordered && !j.rule.Descriptive && warier && !named
+			return (c.disordered || told && (slices.Contains(j.counted, c) || c.lineage() == "bulletin" && !c.Revoked && !unmapped(c) && c.role != "retelling")) && !j.rule.Descriptive && warier && !named
 		}
 		return (warier || j.Value.Kind == record.Withdrawn || c.anyNumber || c.Value.Kind == record.Number) && !named && j.mayCount(c)
 	})
+}
+
+// findSuspects is step 3.8.
+func (j *judgement) findSuspects() {
+	k := j.coarse()
+	markers := where(j.inputs, func(c *claim) bool { return c.role == "lapsed" && c.lineage() == "first-hand" && !j.rule.Descriptive })
+	for _, x := range j.reports {
+		from, known := k.earliest(x)
+		if !known {
+			from, known = k.latest(x)
+		}
+		starts := map[Era]int64{x.era(): from}
+		x.suspect = !isOwnListing(x) && slices.ContainsFunc(markers, func(m *claim) bool {
+			return m.Network == x.Network && (!known || k.lead(starts, starts, m.standsFor) == 0)
+		})
+	}
+}
+
+func isLiveSuspect(c *claim) bool { return c.suspect && !c.cold }
+
+func (r rule) exceeds(a, b record.Value) bool { return r.caution(a, b) < 0 && !r.agrees(a, b) }
+
+// doubtSuspects readies the second judgement that they ask for.
+func (j *judgement) doubtSuspects() {
+	for _, x := range where(j.inputs, isLiveSuspect) {
+		if j.rule.exceeds(x.value, *j.shown) {
+			x.start, x.flag = new(int64(math.MinInt64)), "reads-later"
+		} else {
+			x.role, x.cold = "set-aside", true
+		}
+	}
+}
+
+// leansOnSuspects reports whether that judgement queues a fact that has been ranked, and whether for a danger.
+func (j *judgement) leansOnSuspects(held []Held) (leans, danger bool) {
+	other, _ := j.hear(held, supposing{shown: &j.Value})
+	hidden := j.Rank == 0 && (len(other.lapsedCauses()) > 0 || slices.ContainsFunc(other.causes(), func(c *claim) bool { return c.role == "revoked" }))
+	leans = hidden || j.rule.exceeds(other.Value, j.Value)
+	return leans, hidden || leans && j.rule.hazard(other.Value)
 }

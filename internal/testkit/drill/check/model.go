@@ -22,9 +22,10 @@ type Verdict struct {
 type judgement struct {
 	*Model
 	Verdict
-	rule      rule
-	restores  bool // it counts the revoked hazards that have no credible class
+	rule rule
+	supposing
 	warned    bool // step 8's value is a warning
+	leans     bool // on suspects
 	borrowed  bool // only a lent weight has settled it
 	overtaken func(c *claim, class int) bool
 
@@ -40,28 +41,38 @@ type judgement struct {
 	awaited                  *record.Value
 }
 
+// A supposing is how a second judgement of a fact differs from the first.
+type supposing struct {
+	restores bool          // it counts the revoked hazards that have no credible class
+	shown    *record.Value // if set, only the suspects that are more cautious than this stand
+}
+
 // Decide returns the verdict on one fact, given all its observations.
 func (m *Model) Decide(held []Held) Verdict {
-	j, all := m.hear(held, false)
+	j, all := m.hear(held, supposing{})
 	opened := false
 	if j.Rule != "ruled" && j.Value.Kind != record.Withdrawn && slices.ContainsFunc(j.inputs, j.weak) {
-		restored, _ := m.hear(held, true)
+		restored, _ := m.hear(held, supposing{restores: true})
 		opened = j.rule.hazard(restored.Value) && (!j.rule.hazard(j.Value) || j.rule.restricts(restored.Value, j.Value))
 	}
-	j.rank(held[0].Thing, all, opened)
+	if j.rank(held[0].Thing, all, opened); slices.ContainsFunc(j.inputs, isLiveSuspect) {
+		leans, danger := j.leansOnSuspects(held)
+		j.Rank, j.leans = 0, leans
+		j.rank(held[0].Thing, all, opened || danger)
+	}
 	return j.Verdict
 }
 
 // hear is steps 1 to 9.
-func (m *Model) hear(held []Held, restores bool) (*judgement, []*claim) {
-	j, all := m.hearReports(held, restores, "to warnings")
+func (m *Model) hear(held []Held, as supposing) (*judgement, []*claim) {
+	j, all := m.hearReports(held, as, "to warnings")
 	if slices.ContainsFunc(all, func(c *claim) bool { return c.lowered && j.rule.restricts(c.value, j.Value) }) {
-		if lent, itsClaims := m.hearReports(held, restores, "to restrictions"); j.rule.restricts(lent.Value, j.Value) {
+		if lent, itsClaims := m.hearReports(held, as, "to restrictions"); j.rule.restricts(lent.Value, j.Value) {
 			j, all = lent, itsClaims
 		}
 	}
 	if slices.ContainsFunc(all, func(c *claim) bool { return c.lent }) {
-		if unlent, itsClaims := m.hearReports(held, restores, "to none"); j.rule.restricts(unlent.Value, j.Value) {
+		if unlent, itsClaims := m.hearReports(held, as, "to none"); j.rule.restricts(unlent.Value, j.Value) {
 			j, all = unlent, itsClaims
 		} else if j.Status == "settled" && slices.ContainsFunc(j.counted, func(c *claim) bool { return c.lent && c.teller < j.rule.CredibleClass }) {
 			j.borrowed = unlent.Status != "settled" || !j.rule.agrees(unlent.Value, j.Value)
@@ -74,8 +85,8 @@ func (m *Model) hear(held []Held, restores bool) (*judgement, []*claim) {
 }
 
 // hearReports is steps 1 to 8. Lends says which bulletins keep an issuer's class that is above their teller class.
-func (m *Model) hearReports(held []Held, restores bool, lends string) (*judgement, []*claim) {
-	j := &judgement{Model: m, rule: m.ruleFor(held[0].Thing, held[0].Attribute), restores: restores}
+func (m *Model) hearReports(held []Held, as supposing, lends string) (*judgement, []*claim) {
+	j := &judgement{Model: m, rule: m.ruleFor(held[0].Thing, held[0].Attribute), supposing: as}
 	if j.rule.Descriptive {
 		lends = "to none"
 	}
@@ -105,7 +116,10 @@ func (j *judgement) count(lends string) {
 	j.latestOfWitnesses(where(left(j.inputs), func(c *claim) bool { return !isTelling(c) && !isOwnListing(c) }))
 	j.latestOfFeeds(j.inputs, j.rule)
 	j.reports = where(left(j.inputs), func(c *claim) bool { return c.lineage() == "first-hand" })
-	j.cool(j.inputs, j.rule)
+	j.findSuspects()
+	if j.cool(j.inputs, j.rule); j.shown != nil {
+		j.doubtSuspects()
+	}
 	j.bulletinsOnce(where(left(j.inputs), isTelling), where(j.inputs, func(c *claim) bool { return isTelling(c) && c.role == "lapsed" }), j.rule, lends)
 	j.listings = where(j.inputs, func(c *claim) bool { return isTelling(c) && isListed(c) && (c.role == "" || c.role == "withdrawal") })
 	standing := where(left(j.inputs), func(c *claim) bool { return !isRuling(c) })

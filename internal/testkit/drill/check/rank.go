@@ -67,7 +67,7 @@ func (j *judgement) echoes(repeat *claim) bool {
 	return slices.ContainsFunc(higher, ofItsWitness) || len(named) > 0 && j.rule.agrees(repeat.value, j.rule.values(named)[0])
 }
 
-// rank is step 10. The fact is opened if it would show a hazard, but for the revocation of weak sources.
+// rank is step 10. The fact is opened if it would show a hazard, but for the revocation of weak sources, or for suspects.
 func (j *judgement) rank(thing string, all []*claim, opened bool) {
 	r := j.rule
 	supporting, opposing := r.sides(j.counted, j.Value)
@@ -81,7 +81,7 @@ func (j *judgement) rank(thing string, all []*claim, opened bool) {
 	stale := j.Rule == "margin" && j.mayBeStale(j.counted, r, j.Value) || !r.Descriptive && slices.ContainsFunc(j.settling, j.mayBeOver) ||
 		j.showsNoReading(supporting) || opened
 	pending := j.awaited != nil && j.Rule != "reopened" && (j.Status != "settled" || !r.agrees(j.Value, *j.awaited))
-	inDoubt := contested || stale || pending || j.borrowed && j.Rule != "ruled"
+	inDoubt := contested || stale || pending || j.leans || j.borrowed && j.Rule != "ruled"
 	add := func(points int, earned bool) {
 		if earned {
 			j.Rank += points

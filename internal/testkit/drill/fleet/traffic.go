@@ -32,13 +32,14 @@ func (r Rates) Again() Rates {
 type Latencies struct {
 	histogram.Histogram
 	Errors     int64 // calls that failed although the client failed over
+	NotFound   int64 // reads of a fact that has no report, which cost a store little
 	FirstError string
 }
 
 // Merge adds more calls.
 func (l *Latencies) Merge(m Latencies) {
 	l.Histogram.Merge(m.Histogram)
-	l.Errors, l.FirstError = l.Errors+m.Errors, cmp.Or(l.FirstError, m.FirstError)
+	l.Errors, l.NotFound, l.FirstError = l.Errors+m.Errors, l.NotFound+m.NotFound, cmp.Or(l.FirstError, m.FirstError)
 }
 
 // A Service is how a network served traffic.
@@ -130,9 +131,6 @@ func (s *Swarm) read(ctx, offering context.Context, t *Traffic, rate float64, se
 	pace(offering, rate, Aftermath(s.network.Storm, seed), func(i int, o client.Observation, due time.Time) {
 		reads.Go(func() error {
 			_, err := readers[i%len(readers)].Fact(ctx, o.Thing, o.Attribute)
-			if client.NotFound(err) {
-				err = nil
-			}
 			t.count(&t.service.Reads, due, err)
 			return nil
 		})
@@ -160,7 +158,9 @@ func (t *Traffic) count(l *Latencies, due time.Time, err error) {
 	took := time.Since(due)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if l.Add(took.Microseconds()); err != nil {
+	if l.Add(took.Microseconds()); l == &t.service.Reads && client.NotFound(err) {
+		l.NotFound++
+	} else if err != nil {
 		l.Errors, l.FirstError = l.Errors+1, cmp.Or(l.FirstError, err.Error())
 	}
 }

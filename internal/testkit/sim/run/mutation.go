@@ -1,7 +1,7 @@
 package main
 
 // A mutation takes one safeguard out of the product, to show that the checks can fail. It names no file,
-// so that code can move. Its old text must occur just once in all that a node runs, inside a function.
+// so that code can move. Its old text must occur just once in all that a node or a device runs, inside a function.
 type mutation struct {
 	scenario string // the test that must notice
 	old, new string
@@ -50,6 +50,16 @@ var mutations = map[string]mutation{
 	"no-poll": {"TestRelayedLeasesUnderFaults", "for !h.polled.reaches(arrived) {", "for false {"},
 	// Nothing is remembered of the reports that have lapsed.
 	"no-marker": {"TestOldReportsLapseUnderFaults", "l.keepFirstWords(group, bound)", "_ = bound"},
+	// A report is trusted though one that has lapsed may have replaced it.
+	"no-suspects": {"TestOldReportsLapseUnderFaults", "return j.eras.lead(&x, &m) == 0", "return false && x == m"},
+	// A replica borrows a verdict that its peers gave on other claims.
+	"borrow-any": {"TestBorrowingBesideNewReports", "c == nil || c.Label != label {\n\t\t\treturn false", "c == nil {\n\t\t\treturn false"},
+	// A newcomer's facts are whole as soon as it is admitted.
+	"never-behind": {"TestANewcomerIsNotClearUntilItHasCaughtUp", "behind || slices.ContainsFunc(s.others, outOfReach)", "false && behind || slices.ContainsFunc(s.others, outOfReach)"},
+	// The doubts that a member has only for having declined their kind cross to the others.
+	"shared-doubts": {"TestDecliningBesideASummaryLeavesItsDoubtsAtHome", "state.Sharing().Partial(key.Origin, state.Home()))", "nil)"},
+	// A warning waits its turn in a long outbox.
+	"no-overtaking": {"TestAWarningLeavesALongOutboxFirst", "err = f.sendFirst(ctx, last, end)", "err = nil"},
 	// A log of a withheld kind is given to every member.
 	"no-withholding": {"TestAWithheldKindUnderFaults", "case r.Withholds(log.Origin, apart[n], reader):", "case false:"},
 	// A log from before a sharing rule is given whole.
@@ -67,13 +77,19 @@ var mutations = map[string]mutation{
 	// A road that is paired with its segments is one thing with them all.
 	"join-segments": {"TestARoadAndItsSegmentsUnderFaults", "g.splitAmbiguous()", "_ = g"},
 	// A follower who changes stores is not sent what changed under a thing's other ids.
-	"no-linked-news": {"TestLinkedIDsUnderFaults", "in.Among = union(things, grouped);", "in.Among = union(things, nil);"},
+	"no-linked-news": {"TestLinkedIDsUnderFaults", "in.Among = sorted.Union(things, grouped);", "in.Among = sorted.Union(things, nil);"},
 	// A guest is not fetched again when its claims change.
 	"stale-guests": {"TestLinkedIDsUnderFaults", "if w.label != label {\n\t\t\t\ts.wanted", "if w.label != label && now.All {\n\t\t\t\ts.wanted"},
+	// Those who ask during a shared read are given its answer.
+	"late-joiners": {"TestReadsOfABusyLinkedFactUnderFaults", "c.cancel()\n\t\t\tclose(c.done)", "c.cancel()\nclose(c.done)\nif late := g.begin(q); late != nil { late.answer, late.err = c.answer, c.err; close(late.done) }"},
 	// A whole does not show its part's hazard.
 	"no-parts": {"TestARoadAndItsSegmentsUnderFaults", "if part != nil && (!own.Hazard", "if false && (!own.Hazard"},
 	// A kind that is no longer declined is whole at once.
 	"no-take-up": {"TestANewcomerThatDeclinesAKindUnderFaults", "r.takenUp[network][kind] = words", "_ = words"},
+	// A repeat whose original proves home-only is not recalled.
+	"no-recall": {"TestEarlyRepeatsUnderFaults", "wanted[thing] = ids", "_ = ids"},
+	// A repeat that was recalled after it had crossed is not reinstated.
+	"no-reinstating": {"TestEarlyRepeatsUnderFaults", "!shown[at.Record.ID()] {", "true || !shown[at.Record.ID()] {"},
 	// A device's clock is trusted not to drift.
 	"no-drift": {anyStory, "(1e6 + DevicePPM)", "1e6"},
 }

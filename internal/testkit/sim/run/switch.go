@@ -78,10 +78,10 @@ func (m mutation) copyIn(sources map[string]string) (head patch, changed string,
 	return head, "", fmt.Errorf("its text %q is in no function", m.old)
 }
 
-// nodeSource returns the text of each of this module's files that a node runs, by import path and name.
+// nodeSource returns the text of each of this module's files that a node or a device runs, by import path and name.
 func nodeSource(ctx context.Context) (map[string]string, error) {
 	const files = `{{if and .Module .Module.Main}}{{range .GoFiles}}{{printf "%s/%s %s/%s\n" $.ImportPath . $.Dir .}}{{end}}{{end}}`
-	out, err := exec.CommandContext(ctx, "go", "list", "-deps", "-f", files, "example.org/entente/internal/server/node").Output()
+	out, err := exec.CommandContext(ctx, "go", "list", "-deps", "-f", files, "example.org/entente/internal/server/node", "example.org/entente/client").Output()
 	if err != nil {
 		return nil, fmt.Errorf("list a node's source: %w", err)
 	}

@@ -1,0 +1,184 @@
+// Package recall keeps from partners the shareable records that turn out to give a secret away, unless one has them already.
+// internal/model/homeonly/README.md states the rules, and package logstore hides what is recalled.
+//
+// Invariants:
+//
+//   - No record is changed or dropped. A mark is only ever added, and a record that has crossed is never recalled again.
+//   - A record counts as having crossed only once a partner has shown it. Its word for that would buy it the secret.
+package recall
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.org/entente/internal/cluster/gossip"
+	"example.org/entente/internal/cluster/writer"
+	"example.org/entente/internal/federation/fetch"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/storage/logstore"
+)
+
+// A Recaller marks records in one store's partitions. It is safe for concurrent use.
+type Recaller struct {
+	Context context.Context // ends when the store stops
+	Board   *gossip.Board
+	Ledger  *logstore.Ledger
+	Writer  *writer.Writer
+	Fetcher *fetch.Client
+	// Led returns the partitions of which this store is the first working replica.
+	Led func() []record.Partition
+	// Beside completes a name so that it is in a thing's partition.
+	Beside func(thing, stem string) string
+
+	budgets [record.Partitions]atomic.Pointer[rate.Limiter]
+	rounds  atomic.Int64 // of questions, which go to gateways and stores in turn
+}
+
+// mostMarks bounds a partition's marks in each lane, since each leaves a gap in every list of what it holds.
+const mostMarks = 256
+
+func (r *Recaller) room(p record.Partition, lane frontier.Lane) int {
+	return mostMarks - r.Ledger.Frontier(p).Marked(lane).Count()
+}
+
+// Uncrossed returns those of some records that no partner shows within a moment. It marks the others as having crossed.
+func (r *Recaller) Uncrossed(ctx context.Context, some []logstore.Placed) ([]logstore.Placed, error) {
+	const patience = time.Second
+	return r.sift(ctx, some, patience)
+}
+
+// Twins returns the marks that recall as many of some records as may be now, for the Writer to save.
+// A recall has its partition's picture made again, which any source could ask for without end. So each partition has a budget.
+func (r *Recaller) Twins(some []logstore.Placed) (marks []logstore.Placed) {
+	room, key := map[record.Partition]int{}, r.Board.State().SaltKey()
+	for _, at := range some {
+		p := at.Span.Log.Partition
+		if _, known := room[p]; !known {
+			if room[p] = r.room(p, frontier.Home); room[p] > 0 && !r.mayRebuild(p) {
+				room[p] = 0
+			}
+		}
+		if room[p] > 0 {
+			room[p]--
+			marks = append(marks, logstore.Placed{Span: at.Span.MarksIn(frontier.Home), Record: key.Kept(at.Record)})
+		}
+	}
+	return marks
+}
+
+func (r *Recaller) mayRebuild(p record.Partition) bool {
+	const burst, perRecord, least = 8, time.Millisecond, time.Second
+	r.budgets[p].CompareAndSwap(nil, rate.NewLimiter(rate.Every(least), burst))
+	budget := r.budgets[p].Load()
+	budget.SetLimit(rate.Every(max(least, time.Duration(r.Ledger.Frontier(p).Count())*perRecord)))
+	return budget.Allow()
+}
+
+// Run reinstates the recalled records that a partner turns out to have, in the partitions that this store leads, until it stops.
+func (r *Recaller) Run() {
+	const every, patience = 10 * time.Second, time.Minute
+	for host.Sleep(r.Context, every) {
+		var recalled []logstore.Placed
+		led := r.Led()
+		rand.Shuffle(len(led), func(i, k int) { led[i], led[k] = led[k], led[i] })
+		for i := 0; i < len(led) && len(recalled) < mostMarks; i++ {
+			for _, span := range r.Ledger.Recalled(led[i]).Spans() {
+				for at := span.Range.From; at < span.Range.To; at++ {
+					one := frontier.Span{Log: span.Log, Range: frontier.Range{From: at, To: at + 1}}
+					if twins, _ := r.Ledger.Marks(led[i]).Twins(one); len(twins) == 1 {
+						recalled = append(recalled, logstore.Placed{Span: one, Record: twins[0].Shareable()})
+					}
+				}
+			}
+		}
+		_, _ = r.sift(r.Context, recalled, patience) // what fails is asked again
+	}
+}
+
+// sift is Uncrossed, with some patience.
+func (r *Recaller) sift(ctx context.Context, some []logstore.Placed, patience time.Duration) (rest []logstore.Placed, err error) {
+	if len(some) == 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	shown := r.shown(ctx, some)
+	for _, at := range some {
+		// Without its mark, one that has crossed is only asked for again.
+		if p := at.Span.Log.Partition; !shown[at.Record.ID()] {
+			rest = append(rest, at)
+		} else if r.Ledger.Recalled(p).Overlaps(at.Span) || r.room(p, frontier.Private) > 0 {
+			err = cmp.Or(r.Writer.Mark([]logstore.Placed{r.crossed(at)}), err)
+		}
+	}
+	return rest, err
+}
+
+// crossed returns the mark which says that a record has crossed.
+func (r *Recaller) crossed(at logstore.Placed) logstore.Placed {
+	return logstore.Placed{Span: at.Span.MarksIn(frontier.Private), Record: record.Record{
+		Thing: r.Beside(at.Record.Thing, block.PrivatePrefix+"crossed/"), Attribute: "crossed", Value: record.TextValue(at.Record.ID().String()),
+		Teller: at.Record.Teller, ObservedAt: record.NoReading, HomeOnly: true,
+	}}
+}
+
+// shown asks each partner in reach for some of home's records, and returns the ids of those that come.
+func (r *Recaller) shown(ctx context.Context, some []logstore.Placed) map[record.ID]bool {
+	const mostSpans = 1024
+	wanted := map[record.Sum]bool{} // a stamp, too, is hard to guess
+	for i := range some {
+		wanted[some[i].Record.Sum()] = true
+	}
+	var mu sync.Mutex
+	shown := map[record.ID]bool{}
+	look := func(run []record.Record) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		for i := range run {
+			if wanted[run[i].Sum()] {
+				shown[run[i].ID()] = true
+			}
+		}
+		return true
+	}
+	var asking sync.WaitGroup
+	state, turn := r.Board.State(), int(r.rounds.Add(1))
+	for _, partner := range state.Partners() {
+		gateways, theirs := r.Fetcher.Routes.Gateways(partner), state.Map(partner)
+		if len(gateways) == 0 || theirs == nil {
+			continue
+		}
+		shares := map[string][]frontier.Span{}
+		for _, at := range some {
+			if replicas := theirs.Replicas(at.Span.Log.Partition); len(replicas) > 0 && state.Sharing().MayName(at.Span.Log, partner) {
+				store := replicas[turn%len(replicas)]
+				shares[store] = append(shares[store], at.Span)
+			}
+		}
+		for store, spans := range shares {
+			asking.Go(func() {
+				for few := range slices.Chunk(spans, mostSpans) {
+					// A failure shows nothing.
+					_ = r.Fetcher.Blocks(ctx, r.Fetcher.Routes.Endpoint(gateways[turn%len(gateways)], partner, store), few, func(blocks []block.Block) (err error) {
+						for i := 0; i < len(blocks) && err == nil; i++ {
+							err = blocks[i].Each(look)
+						}
+						return err
+					})
+				}
+			})
+		}
+	}
+	asking.Wait()
+	return shown
+}
