@@ -6,6 +6,7 @@ import (
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/catalog"
 	"example.org/entente/internal/federation/leaving"
+	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -33,6 +34,7 @@ func openCatalog(s *Store) *catalog.Catalog {
 		HoldsPoint:  s.sites.MayHaveTwo,
 		Heard:       func(origin string, at point) { s.standing.HearPoint(origin, at, false) },
 		HeedPartner: s.heedPartner,
+		Summarised:  func(ctx context.Context) ([]summarysync.Key, error) { return ArchivesOf(s).Summarised(ctx) },
 	})
 }
 
@@ -60,7 +62,7 @@ func listQuery(s *Store) Query[inventory.Scope, catalog.Listing] {
 			}
 			out.Partitions, out.Spans = append(out.Partitions, shard.Partition), append(out.Spans, held.Minus(nil)...)
 			out.Unconfirmed = out.Unconfirmed || shard.Picture.Unconfirmed()
-			if len(s.Board.State().Sharing().Kinds(s.home)) > 0 {
+			if s.Board.State().Sharing().MayCopy(s.home) {
 				out.Copied = append(out.Copied, s.copier.Copied(shard.Partition, held).Spans()...)
 			}
 		}

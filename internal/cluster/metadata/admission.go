@@ -25,6 +25,8 @@ type joinRequest struct {
 	Levels []treaty.NamedLevel `json:"levels"`
 	// Leaves is the treaty that was in force for the newcomer, which its admission ends.
 	Leaves string `json:"leaves,omitempty"`
+	// Replaces has the ids of the newcomer's earlier requests, in hex.
+	Replaces []string `json:"replaces,omitempty"`
 }
 
 func (r *joinRequest) check() error {
@@ -88,6 +90,7 @@ type Application struct {
 
 	id       trust.DocumentID
 	leaves   string
+	replaces []string
 	signers  []trust.Anchor
 	enclosed *admission // any of theirs
 }
@@ -97,7 +100,7 @@ func (s Admissions) applicationsHeld() []*Application {
 	byID := map[trust.DocumentID]*Application{}
 	of := func(request *entry) *Application {
 		if r := request.body.(*joinRequest); byID[request.ID] == nil {
-			byID[request.ID] = &Application{Anchor: request.Anchor, Treaty: r.Treaty, Levels: r.Levels, Status: Waiting, id: request.ID, leaves: r.Leaves}
+			byID[request.ID] = &Application{Anchor: request.Anchor, Treaty: r.Treaty, Levels: r.Levels, Status: Waiting, id: request.ID, leaves: r.Leaves, replaces: r.Replaces}
 		}
 		return byID[request.ID]
 	}
@@ -250,24 +253,6 @@ func (d *Draft) anchors() []trust.Anchor {
 		all = append(all, a.Anchor)
 	}
 	return all
-}
-
-// followed returns the latest version that binds home by its admission, and the treaties that its admission has ended.
-// That is also a version which drops it, so that it learns of that.
-func (s *builder) followed() (last *Draft, ended []*Draft) {
-	for _, d := range s.drafts {
-		a := d.admissionOf(s.home)
-		if a == nil && d.carriesOn {
-			a = s.Draft(d.Treaty.Parent).admissionOf(s.home)
-		}
-		if a == nil || !d.signedByAll || !s.Has(a.id) {
-			continue
-		}
-		if ended = append(ended, s.lineage(s.Draft(a.leaves))...); d.outranks(last) {
-			last = d
-		}
-	}
-	return last, ended
 }
 
 // lineage returns a draft, which may be nil, and its ancestors.

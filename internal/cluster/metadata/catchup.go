@@ -3,6 +3,7 @@ package metadata
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"example.org/entente/internal/base/wire"
@@ -10,7 +11,8 @@ import (
 )
 
 // catchUpStatement is the kind of statement by which an admitted member says that it holds all that its neighbours did.
-// Its body is a digest of the other members' standing pauses and resumptions of it, so it is owed again after each.
+// Its body is a digest of the other members' standing pauses and resumptions of it, its own losses, and its requests to join.
+// So it is owed again after each.
 const catchUpStatement = "caught-up"
 
 // A catchUp is how an admitted member stands to the reports that came before it.
@@ -27,11 +29,24 @@ func (s *builder) deriveCatchUps() {
 	nonces, pausedBy := map[string][]string{}, map[string][]string{}
 	for key, standing := range s.controls {
 		for _, c := range standing {
-			if key.kind == kindPause {
+			// The members know nothing of a pause by a partner that the newcomer had under another treaty.
+			if _, named := s.inForce.names[key.network]; named && key.kind == kindPause {
 				if nonces[key.partner] = append(nonces[key.partner], c.Nonce); c.Paused {
 					pausedBy[key.partner] = append(pausedBy[key.partner], key.network)
 				}
 			}
+		}
+	}
+	for network, words := range sharingWords(s.State) {
+		for _, loss := range lossesAmong(words) {
+			nonces[network] = append(nonces[network], "lost "+loss.Lost)
+		}
+	}
+	lineage := s.lineage(s.inForce)
+	for _, a := range s.applications {
+		// A network's first request, if it had no treaty, has no earlier statement to outdate.
+		if d := s.Draft(a.Treaty); slices.Contains(lineage, d) && a.isSigned(d.text) && (a.leaves != "" || len(a.replaces) > 0) {
+			nonces[a.Anchor.Network] = append(nonces[a.Anchor.Network], fmt.Sprintf("asked %x", a.id))
 		}
 	}
 	s.catchUps = map[string]catchUp{}

@@ -22,10 +22,12 @@ func NewDecline(s *State, root *trust.Root, kind string, declined bool) (Documen
 	return root.Document(kindDecline, s.sharing.NextDecline(s.Home(), optional[i], declined)), nil
 }
 
-// optionalKinds returns what the treaty in force and its ancestors say of them.
+// optionalKinds returns what the treaties of the history say of them.
 func (s *treaties) optionalKinds() (o sharing.Optional) {
+	lineage := s.lineage(s.inForce)
 	o.Until = map[string]int{}
-	for _, d := range s.lineage(s.inForce) {
+	o.Elsewhere = slices.ContainsFunc(s.history, func(d *Draft) bool { return !slices.Contains(lineage, d) && len(d.Treaty.OptionalKinds) > 0 })
+	for _, d := range lineage {
 		if d == s.inForce {
 			o.Now = slices.Sorted(slices.Values(d.Treaty.OptionalKinds))
 		}

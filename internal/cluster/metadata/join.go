@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,15 +23,28 @@ func (s Admissions) AskToJoin(root *trust.Root, text []byte, levels []treaty.Nam
 		return nil, errors.New("it has no [admission], so a network joins only by a new version that every member signs")
 	case t.treaty.Member(s.Home()) != nil || slices.Contains(terms.Dropped, s.Home()):
 		return nil, fmt.Errorf("it names or has dropped %s", s.Home())
-	case len(s.partners) > 0 && !s.IsAdmitted(s.Home()):
+	case len(s.partners) > 0 && (!s.IsAdmitted(s.Home()) || t.digest != s.TreatyDigest() && !s.descends(t.treaty.Parent, s.TreatyDigest())):
 		return nil, errors.New("to join other networks, first leave the treaty in force")
 	}
+	request.Replaces = s.replacedBy(request)
 	for _, l := range levels {
 		if !slices.ContainsFunc(t.treaty.Classes, func(c treaty.Class) bool { return c.Name == l.Class }) {
 			return nil, fmt.Errorf("it has no class %.40q, which the level %.40q asks for", l.Class, l.Name)
 		}
 	}
 	return []Document{root.Document(kindTreaty, t), root.Document(kindJoinRequest, request)}, request.check()
+}
+
+// replacedBy returns the ids of home's requests. If the last of them asks the same as a new one, that is the same document again.
+func (s Admissions) replacedBy(r *joinRequest) (ids []string) {
+	own := slices.DeleteFunc(slices.Clone(s.applications), func(a *Application) bool { return a.Anchor != s.home })
+	for _, a := range own {
+		if a.Treaty == r.Treaty && a.leaves == r.Leaves && slices.Equal(a.Levels, r.Levels) && !slices.ContainsFunc(own, func(later *Application) bool { return later.replacesRequest(a) }) {
+			return a.replaces
+		}
+		ids = append(ids, hex.EncodeToString(a.id[:]))
+	}
+	return ids
 }
 
 // AdmitRequest returns home's signature on the request that is among a newcomer's documents, and says whose that is.
@@ -44,7 +58,8 @@ func (s Admissions) AdmitRequest(root *trust.Root, theirs []Document) (Document,
 		case e.Kind == trust.KindRotation:
 			rotations = append(rotations, e)
 		case e.Kind != kindJoinRequest || e.body.(*joinRequest).Treaty != s.TreatyDigest() || s.isSettled(e):
-		case request != nil && request.ID != e.ID:
+		case request != nil && slices.Contains(request.body.(*joinRequest).Replaces, hex.EncodeToString(e.ID[:])):
+		case request != nil && request.ID != e.ID && !slices.Contains(e.body.(*joinRequest).Replaces, hex.EncodeToString(request.ID[:])):
 			return nil, trust.Anchor{}, errors.New("it has more than one open request to join under the treaty in force")
 		default:
 			request = e

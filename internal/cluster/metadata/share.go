@@ -101,7 +101,7 @@ func MarksOf(s *State) sharing.Marks {
 
 func (s *builder) deriveSharing() {
 	optional := s.optionalKinds()
-	if s.sharing = nil; len(s.byKind[kindShare])+len(optional.Now)+len(optional.Until) == 0 {
+	if s.sharing = nil; len(s.byKind[kindShare])+len(optional.Now)+len(optional.Until) == 0 && !optional.Elsewhere {
 		return
 	}
 	signed := sharing.Signed{
@@ -137,7 +137,8 @@ func (w SharingWord) addTo(signed *sharing.Signed, network string, losses []Shar
 	}
 	for _, g := range w.CaughtUp {
 		mayHaveTaken := func(loss SharingWord) bool {
-			return !slices.Contains(w.After, loss.Lost) && !slices.Contains(loss.Former, g.Origin)
+			isLegacy := g.Kind == "" // which others rely on, and which a carried file can bring again
+			return !slices.Contains(w.After, loss.Lost) && (isLegacy || !slices.Contains(loss.Former, g.Origin))
 		}
 		if g.Reader == network && slices.ContainsFunc(losses, mayHaveTaken) {
 			signed.Outdated = append(signed.Outdated, g)

@@ -260,17 +260,19 @@ func (s *builder) deriveTreaties() {
 	if s.inForce == nil || slices.Contains(s.lineage(followed), s.inForce) {
 		s.inForce = followed
 	}
-	s.deriveLineage()
+	s.deriveLineage(ended)
 	s.settleApplications()
 }
 
-func (s *builder) deriveLineage() {
+// deriveLineage is given the treaties that home's admissions have ended.
+func (s *builder) deriveLineage(ended []*Draft) {
+	bound := func(d *Draft) bool { return d.complete || d.signedByAll && slices.Contains(ended, d) }
 	s.members, s.confined = map[string]trust.Anchor{s.Home(): s.home}, map[string]bool{}
 	if s.inForce == nil {
 		return
 	}
 	for _, d := range s.drafts {
-		if d.complete || (d.Status == Waiting || d.Status == Withdrawn) && d.Treaty.Version <= s.inForce.Treaty.Version {
+		if bound(d) || (d.Status == Waiting || d.Status == Withdrawn) && d.Treaty.Version <= s.inForce.Treaty.Version {
 			d.Status = Overtaken
 		}
 	}
@@ -282,7 +284,7 @@ func (s *builder) deriveLineage() {
 		})
 	}
 	for _, last := range slices.Backward(s.drafts) {
-		for d := last; last.complete && d != nil && !slices.Contains(s.history, d); d = s.Draft(d.Treaty.Parent) {
+		for d := last; bound(last) && d != nil && !slices.Contains(s.history, d); d = s.Draft(d.Treaty.Parent) {
 			s.takeIntoHistory(d, func(string) bool { return false })
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/route"
+	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -70,6 +71,8 @@ type Config struct {
 	HoldsPoint func(origin string) bool
 	// Merging reports whether a backlog is crossing.
 	Merging func() bool
+	// Summarised returns the origins and partitions for which a summary stands in this network.
+	Summarised func(context.Context) ([]summarysync.Key, error)
 	// Frontier returns what this store holds of a partition.
 	Frontier func(record.Partition, frontier.Scope) frontier.Frontier
 }
@@ -116,6 +119,7 @@ func (c *Catalog) Register(home, partner *http.ServeMux) {
 	Call.Handle(home, peers.FromStore(c.serve))
 	Call.Handle(partner, c.serve)
 	callFollow.Handle(partner, c.serveFollow)
+	callSummarised.Handle(partner, c.serveSummarised)
 }
 
 // An inquiry is a subject, and the network or home store that is asked about it.

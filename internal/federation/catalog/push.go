@@ -11,6 +11,7 @@ import (
 	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
@@ -46,10 +47,10 @@ func (p pushed) applyTo(base *inventory.Inventory) (*inventory.Inventory, error)
 const pollGap = 2 * watch.Heartbeat
 
 func (c *Catalog) serveFollow(ctx context.Context, reqs []Request, w io.Writer) error {
-	const shortestGap = 250 * time.Millisecond
+	const shortestGap, mostSubjects = 250 * time.Millisecond, 8 * treaty.MaxMembers
 	caller := rpc.Caller(ctx).Network
-	if len(reqs) > 2*len(c.Board.State().Others()) {
-		return fmt.Errorf("%w: more subjects than there are", rpc.ErrRefused)
+	if len(reqs) > mostSubjects {
+		return fmt.Errorf("%w: too many subjects", rpc.ErrRefused)
 	}
 	given := make([]*inventory.Inventory, len(reqs))
 	for sent, signed := (time.Time{}), (time.Time{}); ; {
@@ -60,7 +61,9 @@ func (c *Catalog) serveFollow(ctx context.Context, reqs []Request, w io.Writer) 
 		noted := c.noted.Wait()
 		news, pressing := map[int]*inventory.Inventory{}, false
 		for i, req := range reqs {
-			if err := c.mayAsk(caller, req); err != nil {
+			if !c.Board.State().EverMember(req.Subject.Network) { // the caller may have had partners under another treaty
+				continue
+			} else if err := c.mayAsk(caller, req); err != nil {
 				return err
 			}
 			own := req.Subject.Network == c.Identity.Network

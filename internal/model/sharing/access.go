@@ -72,7 +72,7 @@ func (r *Rules) access(log frontier.Log, reader string) Access {
 		}
 	case n >= len(apart) || !r.setting(log.Origin, apart[n]).ever && !r.signed.Optional.ever(apart[n]):
 		return Mixed
-	case r.Withholds(log.Origin, apart[n], reader):
+	case r.withholdsAnySpelling(log.Origin, apart[n], reader):
 		return Omitted
 	case !r.Aware(reader): // its release could not read the lane
 		return Mixed
@@ -108,6 +108,11 @@ func (r *Rules) Uncopied(own frontier.Frontier, copied func() frontier.Frontier,
 		return nil
 	}
 	return mixed.Minus(copied())
+}
+
+// MayCopy reports whether some of home's logs may ever have been mixed.
+func (r *Rules) MayCopy(home string) bool {
+	return len(r.Kinds(home)) > 0 || r != nil && r.signed.Optional.Elsewhere
 }
 
 // A Copy says that every record of some spans is also in some others, with the same id and stamp.

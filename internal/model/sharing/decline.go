@@ -25,6 +25,9 @@ type Optional struct {
 	Now []string // in the treaty in force, sorted
 	// Until has each kind that only an earlier treaty lists, with the last version that does.
 	Until map[string]int
+	// Elsewhere means that a treaty which home has left for an unrelated one listed some. Its present partners
+	// cannot tell their lanes from those of a rule that has yet to reach them, so those are mixed, and need copies.
+	Elsewhere bool
 }
 
 func (o Optional) ever(kind string) bool { return slices.Contains(o.Now, kind) || o.Until[kind] > 0 }
@@ -81,6 +84,14 @@ func (r *Rules) Declined(network string) []string {
 	return r.declined[network]
 }
 
+// HasDeclined reports whether a network has declined a kind, in any spelling.
+func (r *Rules) HasDeclined(network, kind string) bool { return hasKind(r.Declined(network), kind) }
+
+// IsOptional reports whether a log is the lane of a kind that a member may decline.
+func (r *Rules) IsOptional(log frontier.Log) bool {
+	return log.Lane.Kind() >= 0 && hasKind(r.Optional(), r.KindOfLane(log))
+}
+
 // KindOfLane returns the one kind that a log holds, or "" if it is not known to be the lane of one.
 func (r *Rules) KindOfLane(log frontier.Log) string {
 	if n := log.Lane.Kind(); n >= 0 {
@@ -93,7 +104,7 @@ func (r *Rules) KindOfLane(log frontier.Log) string {
 
 // Declines reports whether a log is another network's lane of a kind that a reader has declined.
 func (r *Rules) Declines(reader string, log frontier.Log) bool {
-	return len(r.Declined(reader)) > 0 && log.Origin != reader && slices.Contains(r.Declined(reader), r.KindOfLane(log))
+	return log.Origin != reader && log.Lane.Kind() >= 0 && r.HasDeclined(reader, r.KindOfLane(log))
 }
 
 // A Stream is one origin's reports of one kind.
@@ -104,7 +115,7 @@ type Stream struct {
 
 // IsAmong reports whether a log is the lane of one of some streams.
 func (r *Rules) IsAmong(streams []Stream, log frontier.Log) bool {
-	return len(streams) > 0 && log.Lane.Kind() >= 0 && slices.Contains(streams, Stream{Origin: log.Origin, Kind: r.KindOfLane(log)})
+	return log.Lane.Kind() >= 0 && slices.ContainsFunc(streams, func(s Stream) bool { return s.Origin == log.Origin && sameKind(s.Kind, r.KindOfLane(log)) })
 }
 
 // markDeclines adds to a network's marks the kinds that it has declined, or has yet to catch up with since.

@@ -106,7 +106,7 @@ type Rules struct {
 
 // New returns nil if nobody has signed a rule, and no kind has been optional. It keeps the maps.
 func New(signed Signed) *Rules {
-	if len(signed.Rules)+len(signed.Optional.Now)+len(signed.Optional.Until) == 0 {
+	if len(signed.Rules)+len(signed.Optional.Now)+len(signed.Optional.Until) == 0 && !signed.Optional.Elsewhere {
 		return nil
 	}
 	r := &Rules{signed: signed, settings: map[string]map[string]*setting{}, restricted: map[string][]string{}}

@@ -23,6 +23,19 @@ func Among(kinds []string, thing string) int {
 	return slices.IndexFunc(kinds, func(signed string) bool { return record.FoldName(signed) == kind })
 }
 
+// sameKind reports whether two words spell one kind. A lane has the treaty's spelling or a rule's, whichever stood when its life began.
+func sameKind(a, b string) bool { return a == b || KindOf(a+"/") == KindOf(b+"/") }
+
+// hasKind reports whether some kinds include one, in any spelling.
+func hasKind(kinds []string, kind string) bool {
+	return slices.ContainsFunc(kinds, func(other string) bool { return sameKind(other, kind) })
+}
+
+// withholdsAnySpelling is Withholds for a kind that a rule may spell otherwise.
+func (r *Rules) withholdsAnySpelling(origin, kind, reader string) bool {
+	return slices.ContainsFunc(r.Restricted(origin), func(signed string) bool { return sameKind(signed, kind) && r.Withholds(origin, signed, reader) })
+}
+
 // signedKinds returns those of every member's rules.
 func (r *Rules) signedKinds() (signed []string) {
 	if r != nil {

@@ -1,0 +1,151 @@
+package store_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"example.org/entente/internal/testkit/memnet"
+	"example.org/entente/internal/tool/admin"
+)
+
+// isNeverClear reads a fact for some time.
+func (n *network) isNeverClear(thing string, d time.Duration) {
+	n.Helper()
+	for start := time.Now(); time.Since(start) < d; time.Sleep(time.Second) {
+		if f := n.fact(thing); f.Clear {
+			n.Fatalf("%s says %q", n.name, f.Sentence)
+		}
+	}
+}
+
+// catchesUpWith waits until a fact is no longer partial. It must not be clear then, or before.
+func (n *network) catchesUpWith(thing string) {
+	n.Helper()
+	n.await(5*time.Minute, func() error {
+		if f := n.fact(thing); f.Clear {
+			n.Fatalf("%s says %q", n.name, f.Sentence)
+		} else if f.Partial {
+			return errors.New(f.Sentence)
+		}
+		return nil
+	})
+}
+
+// threeFounders boots a hub, the second registrar and a utility.
+func (w *world) threeFounders(utilityStores int) (hub, utility *network) {
+	hub, second, utility := w.found("norvale", 1), w.found("tessaly", 1), w.found("ostia", utilityStores)
+	w.link(second, hub)
+	w.link(utility, hub)
+	w.bootWithRegistrars()
+	return hub, utility
+}
+
+func TestANewcomerWaitsForTheCopiesOfARestrictingMembersHistory(t *testing.T) {
+	inWorld(t, func(w *world) {
+		hub, utility := w.threeFounders(1)
+		utility.save(utility.report("crew", 3, "road/1", "closed"))
+		w.await(time.Minute, hub.shows("road/1"))
+		utility.share("substation", "nobody")
+		time.Sleep(10 * time.Second)
+		w.cut(utility, hub, memnet.Reset)
+
+		gulf := w.newcomer("gulf", 1)
+		gulf.save(gulf.report("crew", 3, "road/1", "open"))
+		gulf.isNeverClear("road/1", time.Minute)
+		w.cut(utility, hub, memnet.Whole)
+		gulf.catchesUpWith("road/1")
+	})
+}
+
+func TestANewcomerWaitsForTheRecordsBehindItsHubsSummary(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.lingering(2 * time.Minute)
+		hub, utility := w.threeFounders(3)
+		w.await(time.Minute, hub.imported(utility, time.Time{}))
+		w.cut(utility, hub, memnet.Reset)
+		utility.storm(20, 1000)
+		utility.save(utility.report("engineer", 3, "road/a", "closed"))
+		time.Sleep(10 * time.Second)
+		w.cut(utility, hub, memnet.Whole)
+		w.await(20*time.Second, hub.pictured(utility))
+		w.cut(utility, hub, memnet.Reset)
+
+		gulf := w.newcomer("gulf", 1)
+		gulf.save(gulf.report("crew", 3, "road/a", "open"))
+		gulf.isNeverClear("road/a", time.Minute)
+		w.cut(utility, hub, memnet.Whole)
+		gulf.catchesUpWith("road/a")
+	})
+}
+
+func TestANewcomerCatchesUpAgainAfterALoss(t *testing.T) {
+	for _, how := range []string{"accepted", "restored"} {
+		t.Run(how, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				hub, _ := w.threeFounders(1)
+				gulf := w.newcomer("gulf", 1)
+				gulf.save(gulf.report("crew", 3, "road/2", "open"))
+				w.await(time.Minute, gulf.marks("road/2", false))
+				file := gulf.backup()
+				hub.save(hub.report("crew", 3, "road/1", "closed"))
+				w.await(time.Minute, gulf.shows("road/1"))
+				gulf.sync()
+				w.cut(gulf, hub, memnet.Reset)
+
+				gulf.loseEveryDisk()
+				if gulf.sync(); how == "restored" {
+					gulf.restore(file)
+				} else {
+					w.await(time.Minute, func() error { return gulf.api().AcceptLoss(w.Context()) })
+				}
+				gulf.save(gulf.report("crew-2", 3, "road/1", "open"))
+				gulf.isNeverClear("road/1", 30*time.Second)
+				w.cut(gulf, hub, memnet.Whole)
+				gulf.catchesUpWith("road/1")
+			})
+		})
+	}
+}
+
+// The first state lets members decline meters, and the second has a county behind its hub.
+func TestACrewsReportsAndImportPointsCrossInItsSecondState(t *testing.T) {
+	inWorld(t, func(w *world) {
+		hub, county := w.threeFounders(1)
+		first, crew := w.found("coast", 1), w.found("gulf", 1)
+		w.link(crew, first)
+		w.link(crew, hub)
+		text, err := first.operator.Draft()
+		w.must(err)
+		text = bytes.Replace(text, []byte("\nurgent = "), []byte("\noptional = [\"meter\"]\nurgent = "), 1)
+		text = fmt.Appendf(text, "\n[admission]\nregistrars = [%q]\nneeds = 1\nhighest_class = \"trained\"\n", first.name)
+		w.must(admin.Agree(text, first.operator))
+		enter := func(registrars ...*network) {
+			state := registrars[0].operator.State
+			w.must(crew.operator.Join(state.Draft(state.TreatyDigest()).Text, nil))
+			for _, n := range registrars {
+				_, err := n.operator.Admit(crew.operator.Public()...)
+				w.must(err)
+				_ = crew.operator.Adopt(n.operator.Public()...) // it may speak of others
+			}
+		}
+		enter(first)
+		first.start()
+		crew.start()
+		time.Sleep(10 * time.Second)
+		crew.save(crew.report("crew", 3, "meter/1", "closed"))
+		w.await(time.Minute, first.shows("meter/1"))
+
+		w.agree(nil, crew)
+		enter(w.networks[:2]...)
+		for _, n := range []*network{hub, w.networks[1], crew} {
+			n.sync()
+		}
+		w.await(2*time.Minute, hub.shows("meter/1"))
+		w.await(time.Minute, hub.imported(crew, crew.now()))
+		w.await(time.Minute, crew.imported(county, county.now()))
+		w.await(time.Minute, county.imported(crew, crew.now()))
+	})
+}
