@@ -78,7 +78,10 @@ func TestEveryReleasesBackupRestores(t *testing.T) {
 
 func TestEveryReleasesFilesVerify(t *testing.T) {
 	eachRelease(t, "corpus", func(_ *testing.T, s *site) {
-		const verify = `entente verify --root "$(cat lab/networks/norvale/root.pub)" --root "$(cat lab/networks/tessaly/root.pub)" `
+		verify := `entente verify --root "$(cat lab/networks/norvale/root.pub)" --root "$(cat lab/networks/tessaly/root.pub)" `
+		if s.release == firstWithAdmissions {
+			verify += `--root "$(cat gulf/root.pub)" `
+		}
 		for _, name := range []string{"norvale.entente", "for-norvale.entente", "lab/data/norvale-store-1", "lab/data/tessaly-store-3", "bundles/gauge-7.json", "bundles/bridge-1207.json"} {
 			s.expect(verify+name, "VERIFIED")
 		}

@@ -29,7 +29,7 @@ func TestThePastBeginsAtAnUpgrade(t *testing.T) {
 		check(t, s.lab.Fault(t.Context(), "heal"))
 		labtest.Await(t, "a merge of only what came after the upgrade", func() bool {
 			merges := decode[answer.Merges](t, s.call("norvale", token, "/v1/merges", "")).Merges
-			listed := 1 + map[string]int{"cfa23309": 1, "df37a1cc": 2, "0.5.0": 2}[s.release] // those releases listed some themselves
+			listed := 1 + map[string]int{"cfa23309": 1, "df37a1cc": 2, "ef412895": 2}[s.release] // those releases listed some themselves
 			return len(merges) == listed && merges[0].Ended != nil && merges[0].Records == imported()-before
 		})
 		s.expect(`entente changes tessaly`, "bridge/51")

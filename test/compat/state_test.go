@@ -8,7 +8,7 @@ import (
 )
 
 // releasesWithState have links, areas, marks and sharing rules, which earlier ones had none of.
-var releasesWithState = []string{"cfa23309", "df37a1cc", "0.5.0"}
+var releasesWithState = []string{"cfa23309", "df37a1cc", "ef412895"}
 
 func TestLinksAreasMarksAndSharingRulesOutliveAnUpgrade(t *testing.T) {
 	t.Parallel()

@@ -5,11 +5,11 @@ import "fmt"
 // A network runs at one cluster version, which fixes the calls between its nodes, what they store, and the rule that gives its verdicts.
 // A program serves the version before its own too, so that nodes can be upgraded one at a time. See docs/cluster-versions.md.
 const (
-	// First is the version of a network that has never raised its own. Release 0.5.0 brought it in.
-	First = 5
+	// First is the version of a network that has never raised its own. It is that of release 0.5.0, which a network enters by one stop.
+	First = 6
 
-	Oldest = 5 // the earliest that this program serves
-	Newest = 5 // and the latest
+	Oldest = 6 // the earliest that this program serves
+	Newest = 6 // and the latest
 )
 
 // Check says why this program cannot run a network that is at a cluster version.

@@ -8,7 +8,7 @@ import (
 )
 
 // Release is the changelog's last, or the next with "-dev" after it. It is in the source, since a copy of that may have no tags.
-const Release = "0.5.0"
+const Release = "0.5.0-dev"
 
 // String returns the Release after a "v". The commit follows a "+" if Go has stamped one on the program.
 var String = sync.OnceValue(func() string {

@@ -367,10 +367,10 @@ func TestAMarkCoversPacksToo(t *testing.T) {
 
 func TestALaterFormatIsRefused(t *testing.T) {
 	disk := memdisk.New(1, 0).Mount()
-	if err := host.WriteFile(disk, StateFile, []byte{6, 0x3b, 0x61, 0x4a, 0xb8}); err != nil {
+	if err := host.WriteFile(disk, StateFile, []byte{7, 0x4c, 0x66, 0x7a, 0x2e}); err != nil {
 		t.Fatal(err)
 	}
-	if _, _, err := Open(Config{Disk: disk}); StateFormat != 5 || err == nil || !strings.Contains(err.Error(), "format 6") {
+	if _, _, err := Open(Config{Disk: disk}); StateFormat != 6 || err == nil || !strings.Contains(err.Error(), "format 7") {
 		t.Fatalf("Open gave %v", err)
 	}
 }

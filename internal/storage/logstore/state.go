@@ -18,7 +18,8 @@ import (
 // Version 2 added surveys and seals of version 2 to the packs. Version 3 has maps that wait among
 // its documents, which an earlier release would put in force. Version 4 has stamps and documents that
 // an earlier release would misread. Version 5 has records with salts, which an earlier release would take for damage.
-const StateFormat = 5
+// Version 6 has marks that recall records, which an earlier release would let cross.
+const StateFormat = 6
 
 // StateFile is one byte of format, the state in CBOR, and a big-endian CRC-32 of both.
 const StateFile = "state"
