@@ -17,6 +17,7 @@ import (
 
 func TestAStoreOutlivesItsLogAndSaysWhyAHangUpStopsIt(t *testing.T) {
 	t.Parallel()
+	labtest.TakeTurn(t)
 	program, first, folder := labtest.Install(t)+"/entente", labtest.Ports(t, 2), t.TempDir()
 	n, err := admin.New("a", 3, admin.Spec{Name: "a-store", Role: trust.RoleStore, Address: ports.Address(first), URL: "http://" + ports.Address(first+1)})
 	if err != nil {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"example.org/entente/internal/testkit/lab/labtest"
 )
 
 var scratch string
@@ -29,9 +31,7 @@ func TestMain(m *testing.M) {
 
 func binary(t *testing.T) string {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("runs real processes")
-	}
+	labtest.TakeTurn(t)
 	path, err := built()
 	must(t, err)
 	return path

@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -34,8 +32,7 @@ func TestAPhoneReportsThroughDaysWithoutCoverage(t *testing.T) {
 	// Once it is armed, this lets the store save an upload, and holds back the answer.
 	var armed atomic.Bool
 	saved := make(chan struct{}, 100)
-	store, _ := url.Parse(l.Networks["norvale"].URLs[0]) // the lab made it
-	proxy := httputil.NewSingleHostReverseProxy(store)
+	proxy := reverseProxy(t, l.Networks["norvale"].URLs[0])
 	proxy.ModifyResponse = func(r *http.Response) error {
 		if r.Request.URL.Path == "/v1/observations" && armed.Load() {
 			saved <- struct{}{}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.org/entente/internal/testkit/lab/labtest"
 )
@@ -24,13 +25,26 @@ type proxy struct {
 // A meddling reports whether it has answered a request.
 type meddling func(w http.ResponseWriter, r *http.Request) bool
 
-func newProxy(t *testing.T, l labtest.Lab, network string) *proxy {
+// reverseProxy reads a request whole before it passes it on. Go's server closes a request's body as the answer
+// begins, and a transport that has yet to see that body's end then drops the connection, with the rest of the answer.
+func reverseProxy(t *testing.T, to string) *httputil.ReverseProxy {
 	t.Helper()
-	target, err := url.Parse(l.Networks[network].URLs[0])
+	target, err := url.Parse(to)
 	if err != nil {
 		t.Fatal(err)
 	}
-	store := httputil.NewSingleHostReverseProxy(target)
+	return &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.SetURL(target)
+		r.SetXForwarded()
+		if r.Out.Host = r.In.Host; r.Out.Body != nil {
+			bodyOf(r.Out)
+		}
+	}}
+}
+
+func newProxy(t *testing.T, l labtest.Lab, network string) *proxy {
+	t.Helper()
+	store := reverseProxy(t, l.Networks[network].URLs[0])
 	store.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) {
 		http.Error(w, "Bad Gateway", http.StatusBadGateway)
 	}
@@ -95,4 +109,59 @@ func bodyOf(r *http.Request) string {
 	body, _ := io.ReadAll(r.Body) // a body that is cut short fails at the store
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	return string(body)
+}
+
+// lateEnd is a body that is slow to say that it has ended.
+type lateEnd struct {
+	io.ReadCloser
+	read     bool
+	mayEnd   <-chan struct{}
+	hasEnded chan<- struct{}
+}
+
+func (b *lateEnd) Read(p []byte) (int, error) {
+	if !b.read {
+		b.read = true
+		n, _ := b.ReadCloser.Read(p) // its end is for the next read
+		return n, nil
+	}
+	select {
+	case <-b.mayEnd:
+	case <-time.After(time.Second): // no answer can begin before the end
+	}
+	defer close(b.hasEnded)
+	return b.ReadCloser.Read(p)
+}
+
+func TestTheProxyCutsNoAnswerThatBeginsBeforeItHasSeenTheRequestsEnd(t *testing.T) {
+	t.Parallel()
+	begun, ended := make(chan struct{}), make(chan struct{})
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.WriteString(w, bodyOf(r))
+		w.(http.Flusher).Flush()
+		<-begun
+		<-ended
+		select {
+		case <-r.Context().Done(): // the proxy has hung up
+		case <-time.After(time.Second):
+			_, _ = io.WriteString(w, "b")
+		}
+	}))
+	defer store.Close()
+	pass := reverseProxy(t, store.URL)
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r = r.Clone(r.Context())
+		r.Body = &lateEnd{ReadCloser: r.Body, mayEnd: begun, hasEnded: ended}
+		pass.ServeHTTP(w, r)
+	}))
+	defer front.Close()
+	resp, err := http.Post(front.URL, "text/plain", strings.NewReader("a"))
+	close(begun)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	if answer, err := io.ReadAll(resp.Body); string(answer) != "ab" || err != nil {
+		t.Errorf("the answer is %q, %v", answer, err)
+	}
 }

@@ -1,11 +1,13 @@
 package labtest
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -26,10 +28,19 @@ var (
 	queue = make(chan struct{}, 1) // held by the one test of this process that is looking for one
 )
 
-// TakeTurn is for a test that runs real nodes; Start calls it. It skips the test under -short, and
+// deferTo, in the environment, names a file. Tests of real nodes are then listed there and skipped, so that .ci/real-nodes can run them by themselves.
+const deferTo = "ENTENTE_TEST_DEFER_TO"
+
+// TakeTurn is for a test that runs real nodes; Start calls it. It skips the test under -short, or if it is deferred, and
 // otherwise waits until the machine has room. The turn lasts to the end, and covers subtests.
 func TakeTurn(t testing.TB) {
 	t.Helper()
+	if list := os.Getenv(deferTo); list != "" {
+		if err := addTo(list, t.Name()); err != nil {
+			t.Fatal(err)
+		}
+		t.Skip("deferred to", list)
+	}
 	if testing.Short() {
 		t.Skip("runs real nodes")
 	}
@@ -55,6 +66,20 @@ func TakeTurn(t testing.TB) {
 			return
 		}
 	}
+}
+
+// packageDir is read before any test can leave it.
+var packageDir, _ = os.Getwd()
+
+// addTo adds a line to a list of tests, with the package's folder and the name of the outermost test.
+func addTo(list, name string) error {
+	file, err := os.OpenFile(list, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	name, _, _ = strings.Cut(name, "/")
+	_, err = fmt.Fprintf(file, "%s\t%s\n", packageDir, name)
+	return errors.Join(err, file.Close())
 }
 
 // lockAny locks one of n files in dir. It returns nil if all are taken.

@@ -2,6 +2,8 @@ package labtest
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -11,6 +13,7 @@ import (
 
 func TestNoMoreTestsHaveATurnThanTheCoresAllow(t *testing.T) {
 	const turns = 2
+	t.Setenv(deferTo, "")
 	t.Setenv("TMPDIR", t.TempDir())
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * turns))
 	var inside, entered atomic.Int32
@@ -34,4 +37,17 @@ func TestNoMoreTestsHaveATurnThanTheCoresAllow(t *testing.T) {
 		})
 	}
 	all.Wait()
+}
+
+func TestADeferredTestIsListedAndDoesNotRun(t *testing.T) {
+	TakeTurn(t)
+	list := filepath.Join(t.TempDir(), "list")
+	t.Setenv(deferTo, list)
+	t.Run("within", func(t *testing.T) {
+		TakeTurn(t)
+		t.Error("it ran")
+	})
+	if listed, err := os.ReadFile(list); err != nil || string(listed) != packageDir+"\t"+t.Name()+"\n" {
+		t.Errorf("the list is %q, %v", listed, err)
+	}
 }
