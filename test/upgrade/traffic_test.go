@@ -138,10 +138,10 @@ func (f *first) RoundTrip(r *http.Request) (*http.Response, error) {
 	return http.DefaultTransport.RoundTrip(r)
 }
 
-// limitFor returns how long a call may take: a second, and more by as much as the machine held up the partner, which nothing disturbs.
+// limitFor returns how long a call may take: a second, and up to two more by as much as the machine held up the partner, which nothing disturbs.
 // A call at home takes several steps through five stores, and the partner has one.
 func limitFor(c call, atPartner []call) time.Duration {
-	const steps, around = 10, 2 * time.Second
+	const steps, around, longest = 10, 2 * time.Second, 3 * time.Second
 	near := slices.DeleteFunc(slices.Clone(atPartner), func(p call) bool {
 		return p.began.After(c.began.Add(c.took+around)) || p.began.Add(p.took+around).Before(c.began)
 	})
@@ -149,5 +149,5 @@ func limitFor(c call, atPartner []call) time.Duration {
 	for _, p := range near {
 		stalled = max(stalled, p.took)
 	}
-	return time.Second + steps*stalled
+	return min(time.Second+steps*stalled, longest)
 }

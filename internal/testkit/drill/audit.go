@@ -59,28 +59,27 @@ func (d *drill) audit(ctx context.Context, m *Merge, polls [][]fleet.Poll) error
 			return err
 		}
 	}
-	passes := make([][]examination, len(d.lab.Order))
-	if err := each(passes, func(i int, _ []examination) (err error) {
-		passes[i], err = d.examineUnderOneOrder(ctx, i, polls[i])
+	all := make([]examination, len(d.lab.Order))
+	if err := each(all, func(i int, _ examination) (err error) {
+		all[i], err = d.examine(ctx, i, polls[i])
 		return err
 	}); err != nil {
 		return err
 	}
-	for i, all := range passes {
-		in, last := " in "+d.lab.Order[i], all[len(all)-1]
-		// The holdings and the claims of order must be right in every pass. Only verdicts need the order to have stood still.
-		for _, pass := range all {
-			broke("P1-P3"+in, check.Compare(d.told, pass.Held)...)
-			tested, wrong := pass.Envelope.Misorders(pass.order, d.tolerance().Milliseconds())
+	for i, found := range all {
+		in := " in " + d.lab.Order[i]
+		broke("P1-P3"+in, check.Compare(d.told, found.Held)...)
+		for _, order := range found.orders {
+			tested, wrong := found.Envelope.Misorders(fleet.Order{Of: order}, d.tolerance().Milliseconds())
 			broke("P7"+in, wrong[:min(len(wrong), 5)]...)
 			m.Check.OrderClaims += tested
 		}
-		broke("P4, P6"+in, last.Problems...)
-		broke("picture time"+in, last.Premature...)
-		m.Check.Glimpsed.Add(last.Glimpsed)
-		m.Check.Modelled += last.Modelled
-		if m.Check.Eras = len(last.Envelope); i == 0 {
-			m.Check.take(&last.Figures)
+		broke("P4, P6"+in, found.Problems...)
+		broke("picture time"+in, found.Premature...)
+		m.Check.Glimpsed.Add(found.Glimpsed)
+		m.Check.Modelled += found.Modelled
+		if m.Check.Eras = len(found.Envelope); i == 0 {
+			m.Check.take(&found.Figures)
 		}
 	}
 	m.Check.Seconds = time.Since(start).Seconds()
@@ -93,26 +92,10 @@ func (d *drill) mayHaveRestarted() bool {
 	return fromSnapshot || d.Faults || d.KillStore || d.KillZone || d.KillHub || d.History > 0 || d.Soak > 0 || len(d.Resize) > 0
 }
 
-// An examination is one pass over all that a network holds, with the order of eras that the model was given.
+// An examination is a pass over all that a network holds.
 type examination struct {
 	*check.Findings
-	order fleet.Order
-}
-
-// examineUnderOneOrder examines a network again if it crossed, or stated lost time, meanwhile, since the
-// model and the answers may then have had different orders of eras. It returns every pass, of at most three.
-func (d *drill) examineUnderOneOrder(ctx context.Context, network int, polls []fleet.Poll) (passes []examination, _ error) {
-	const mostPasses = 3
-	for {
-		found, order, err := d.examine(ctx, network, polls)
-		if passes = append(passes, examination{found, order}); err != nil || len(passes) == mostPasses {
-			return passes, err
-		}
-		if changed, err := d.crossedSince(ctx, network, order); err != nil || !changed {
-			return passes, err
-		}
-		d.say("checking %s again, since its order of eras has changed; this sets aside %q", d.lab.Order[network], found.Problems)
-	}
+	orders []*timeline.Order // of its eras before the pass, and after it if that is another
 }
 
 // tolerance is how well true time is known. Devices' times are recovered to 2 ms. Across machines their clocks part too.
@@ -139,19 +122,19 @@ func (d *drill) countFetched(ctx context.Context, c *Check) error {
 }
 
 // examine has a network's swarms export all that it holds, each a share.
-func (d *drill) examine(ctx context.Context, network int, polls []fleet.Poll) (*check.Findings, fleet.Order, error) {
+func (d *drill) examine(ctx context.Context, network int, polls []fleet.Poll) (examination, error) {
 	operator, err := client.New(d.world.Networks[network].Access)
 	if err != nil {
-		return nil, fleet.Order{}, err
+		return examination{}, err
 	}
 	defer operator.Close()
-	evidence, err := operator.Crossings(ctx)
+	before, err := operator.Crossings(ctx)
 	if err != nil {
-		return nil, fleet.Order{}, fmt.Errorf("read crossings: %w", err)
+		return examination{}, fmt.Errorf("read crossings: %w", err)
 	}
 	rules, err := d.lab.Treaty()
 	if err != nil {
-		return nil, fleet.Order{}, err
+		return examination{}, err
 	}
 	var mu sync.Mutex
 	found, finished := check.NewFindings(), 0
@@ -163,7 +146,7 @@ func (d *drill) examine(ctx context.Context, network int, polls []fleet.Poll) (*
 		var share *check.Findings
 		if err := fleet.Persist(ctx, func() (err error) {
 			share, err = part.Audit.Call(ctx, s.Endpoint, fleet.Assignment{
-				Share: s.Share, World: &d.world, Treaty: rules, Evidence: *evidence, Sample: d.Sample, Polls: pollsOf(s.Share, polls),
+				Share: s.Share, World: &d.world, Treaty: rules, Sample: d.Sample, Polls: pollsOf(s.Share, polls),
 			})
 			if err != nil && ctx.Err() == nil {
 				d.say("checker %s: %v", s.Address, err)
@@ -180,21 +163,15 @@ func (d *drill) examine(ctx context.Context, network int, polls []fleet.Poll) (*
 		}
 		return nil
 	})
-	return found, fleet.Order{Of: timeline.NewOrder(*evidence)}, err
-}
-
-// crossedSince reports whether a network now has another order than the one given.
-func (d *drill) crossedSince(ctx context.Context, network int, was fleet.Order) (bool, error) {
-	operator, err := client.New(d.world.Networks[network].Access)
 	if err != nil {
-		return false, err
+		return examination{}, err
 	}
-	defer operator.Close()
-	evidence, err := operator.Crossings(ctx)
+	after, err := operator.Crossings(ctx)
 	if err != nil {
-		return false, fmt.Errorf("read crossings: %w", err)
+		return examination{}, fmt.Errorf("read crossings: %w", err)
 	}
-	return timeline.NewOrder(*evidence).Digest() != was.Of.Digest(), nil
+	orders := []*timeline.Order{timeline.NewOrder(*before), timeline.NewOrder(*after)}
+	return examination{found, slices.CompactFunc(orders, func(a, b *timeline.Order) bool { return a.Digest() == b.Digest() })}, nil
 }
 
 // pollsOf keeps the glimpses that one swarm checks. To send all to each would grow with the square of a drill.

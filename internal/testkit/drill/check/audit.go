@@ -110,6 +110,8 @@ type Audit struct {
 	NoFigures bool
 	// Ask returns the network's own verdict.
 	Ask func(ctx context.Context, thing, attribute string) (*answer.Fact, error)
+	// Under, if it is set, gives the model for each verdict, with the order of eras that the verdict's policy has.
+	Under func(policyVersion string) Model
 
 	Glimpses map[string][]Glimpse // by thing; only of things that the audit is given
 
@@ -211,7 +213,9 @@ func (a *Audit) Finish(ctx context.Context) (*Findings, error) {
 		if err != nil {
 			return nil, err
 		}
-		found.Modelled++
+		if found.Modelled++; a.Under != nil {
+			a.Model = a.Under(got.PolicyVersion)
+		}
 		v := a.Model.Decide(f.held)
 		if how := v.differs(&got.Verdict); how != "" && !a.Model.isExplainedByCopies(f.held, v, &got.Verdict) && len(found.Problems) < maxProblems {
 			found.Problems = append(found.Problems, fmt.Sprintf("%s %s %s", f.Thing, f.Attribute, how))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -22,11 +21,10 @@ import (
 // one network, from the Index-th.
 type Assignment struct {
 	Share
-	World    *World
-	Treaty   []byte
-	Evidence timeline.Evidence
-	Sample   int // how many things to draw for the model
-	Polls    []Poll
+	World  *World
+	Treaty []byte
+	Sample int // how many things to draw for the model
+	Polls  []Poll
 }
 
 // A Poll is what a network said of some things, at a moment in the merge.
@@ -81,10 +79,9 @@ func (a Assignment) Audit(ctx context.Context) (*check.Findings, error) {
 	if err != nil {
 		return nil, err
 	}
-	model, truth := check.Model{Treaty: rules, Order: Order{timeline.NewOrder(a.Evidence)}}, newTruth(a.World, a.Sample)
-	model.ManyEras = slices.ContainsFunc(a.Evidence.Crossings, func(c timeline.Crossing) bool { return c.A.Network == c.B.Network })
 	// A clock that steps between two deliveries gives their copies different lower bounds too.
-	model.ManyEras = model.ManyEras || network.Storm.Variant == storm.Field
+	known := &models{base: check.Model{Treaty: rules, ManyEras: network.Storm.Variant == storm.Field}}
+	truth := newTruth(a.World, a.Sample)
 	var mu sync.Mutex
 	found, glimpses, others := check.NewFindings(), a.glimpses(), truth.otherIDs()
 	workers, ctx := errgroup.WithContext(ctx)
@@ -95,7 +92,12 @@ func (a Assignment) Audit(ctx context.Context) (*check.Findings, error) {
 			defer reader.Close()
 			var part *check.Findings
 			if err := Persist(ctx, func() (err error) {
-				part, err = export(ctx, reader, network.Name, p, others[p], check.Audit{Model: model, Truth: truth, NoFigures: a.Network > 0, Glimpses: glimpses[p]})
+				part, err = export(ctx, reader, network.Name, p, others[p], check.Audit{
+					Truth: truth, NoFigures: a.Network > 0, Glimpses: glimpses[p], Under: known.under,
+					Ask: func(ctx context.Context, thing, attribute string) (*answer.Fact, error) {
+						return known.ask(ctx, reader, thing, attribute)
+					},
+				})
 				return err
 			}); err != nil {
 				return fmt.Errorf("export partition %d of %s: %w", p, network.Name, err)
@@ -110,13 +112,6 @@ func (a Assignment) Audit(ctx context.Context) (*check.Findings, error) {
 }
 
 func export(ctx context.Context, reader *client.Client, home string, partition int, others map[string][]string, audit check.Audit) (*check.Findings, error) {
-	audit.Ask = func(ctx context.Context, thing, attribute string) (*answer.Fact, error) {
-		fact, err := reader.Fact(ctx, thing, attribute)
-		if err != nil {
-			return nil, fmt.Errorf("read %s %s: %w", thing, attribute, err)
-		}
-		return fact, nil
-	}
 	var held check.Held
 	if err := reader.Records(ctx, partition, func(records []record.Record) error {
 		for i := range records {

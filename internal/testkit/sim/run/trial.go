@@ -30,7 +30,7 @@ type trial struct {
 
 	mu            sync.Mutex
 	ran           int
-	failed, broke int // seeds that failed at all, and those that failed a check
+	failed, broke int // seeds that failed at all, and those that failed a check which they pass with no mutation
 	cpu           time.Duration
 	counts        map[string]int
 }
@@ -110,17 +110,25 @@ var (
 	count  = regexp.MustCompile(`(\w+):(\d+)`)
 )
 
-func (t *trial) runSeed(ctx context.Context, binary string, seed int, show bool) error {
+// command runs a seed with a mutation switched on, or with none.
+func (t *trial) command(ctx context.Context, binary string, seed int, mutation string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, binary, "-test.v", "-test.run", cmp.Or(*test, mutations[t.mutation].scenario, anyStory), "-seeds", strconv.Itoa(seed), "-log", *level)
 	if t.mutation != "" {
 		cmd.Args = append(cmd.Args, "-records", "") // its failures are meant
 	}
 	// A second thread or a collection would let real time decide which goroutine runs next.
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB", mutationVariable+"="+t.mutation)
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB", mutationVariable+"="+mutation)
+	return cmd
+}
+
+func (t *trial) runSeed(ctx context.Context, binary string, seed int, show bool) error {
+	cmd := t.command(ctx, binary, seed, t.mutation)
 	out, err := cmd.CombinedOutput()
 	if cmd.ProcessState == nil || ctx.Err() != nil {
 		return err
 	}
+	// A seed that fails anyhow has not noticed the mutation. One that has is enough for a trial that ends early.
+	noticed := breach.Match(out) && !t.enough() && (t.mutation == "" || t.command(ctx, binary, seed, "").Run() == nil)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.cpu += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
@@ -134,10 +142,11 @@ func (t *trial) runSeed(ctx context.Context, binary string, seed int, show bool)
 	if t.ran++; !cmd.ProcessState.Success() {
 		t.failed++
 		why := breach.Find(out)
-		if why != nil {
-			t.broke++
-		} else {
+		if why == nil {
 			why = crash.Find(out)
+		}
+		if noticed {
+			t.broke++
 		}
 		if !show && bytes.Contains(out, []byte("\npanic: ")) {
 			fmt.Fprintf(t.out, "%s", out) // its stacks, as it may not recur
