@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"example.org/entente/internal/cluster/metadata"
@@ -131,11 +132,14 @@ func applicationStanding(state *metadata.State, a *metadata.Application) string 
 	return terminal.Text(fmt.Sprintf("Admission of %s, whose root key is %s: %s.", name, a.Anchor, status))
 }
 
-// lapsing warns of the admitted members that a draft would not keep.
+// lapsing names the admitted members that a draft would not keep, and those that the treaty in force has lost without dropping them.
 func lapsing(state *metadata.State, d *metadata.Draft) (warning string) {
-	for _, a := range state.Applications() {
-		if a.Status == metadata.InForce && d.Status == metadata.Waiting && !d.WouldKeep(a) {
-			warning += fmt.Sprintf("\nUnder it, %s would no longer be a member.", a.Anchor.Network)
+	for _, name := range metadata.AdmissionsOf(state).Unkept(d) {
+		mayReturn := d.Treaty.Admission != nil && !slices.Contains(d.Treaty.Admission.Dropped, name)
+		if d.Status == metadata.Waiting {
+			warning += fmt.Sprintf("\nUnder it, %s would no longer be a member.", name)
+		} else if d.Status == metadata.InForce && mayReturn {
+			warning += fmt.Sprintf("\nUnder it, %s is no longer a member, and its reports do not come. It must ask again with 'entente treaty join', and be admitted.", name)
 		}
 	}
 	return warning

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"example.org/entente/client"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/testkit/memnet"
 	"example.org/entente/internal/tool/admin"
 )
@@ -147,5 +149,59 @@ func TestACrewsReportsAndImportPointsCrossInItsSecondState(t *testing.T) {
 		w.await(time.Minute, hub.imported(crew, crew.now()))
 		w.await(time.Minute, crew.imported(county, county.now()))
 		w.await(time.Minute, county.imported(crew, crew.now()))
+	})
+}
+
+func TestADroppedMemberHasNoLinkAndALaterOneNoPast(t *testing.T) {
+	inWorld(t, func(w *world) {
+		hub, utility := w.threeFounders(1)
+		hub.save(hub.report("crew", 3, "road/1", "closed"))
+		time.Sleep(10 * time.Second)
+		then := hub.now()
+		time.Sleep(10 * time.Second)
+		gulf := w.newcomer("gulf", 1)
+		w.await(time.Minute, hub.imported(gulf, gulf.now()))
+		past, err := hub.api().Fact(w.Context(), "road/1", "status", client.KnownAt(then))
+		w.must(err)
+		if _, named := past.Imports[gulf.name]; named || len(past.Imports) != 2 {
+			w.Errorf("before the admission, the import points were %v", past.Imports)
+		}
+
+		text, err := hub.operator.Draft()
+		w.must(err)
+		w.agree(bytes.Replace(text, []byte("dropped = []"), []byte(`dropped = ["gulf"]`), 1), hub, w.networks[1], utility)
+		links, err := hub.api().Links(w.Context())
+		w.must(err)
+		if _, linked := links.Partners[gulf.name]; linked || len(links.Partners) != 2 || hub.status().Imports[gulf.name].AsOf == nil {
+			w.Errorf("once it is dropped, the links are %v, and the import points %v", links.Partners, hub.status().Imports)
+		}
+	})
+}
+
+func TestAFollowerLearnsAcrossARestartThatANewcomerHasCaughtUp(t *testing.T) {
+	inWorld(t, func(w *world) {
+		hub, _ := w.threeFounders(1)
+		w.net.Cut("gulf-gateway", hub.gateway.name, memnet.Reset)
+		gulf := w.newcomer("gulf", 1)
+		limit := gulf.report("crew", 3, "bridge/1", "")
+		limit.Attribute, limit.Value = "load_limit_t", record.NumberValue(20, 0)
+		gulf.save(limit)
+		first, err := gulf.api().Changes(w.Context())
+		if w.must(err); len(first.Facts) != 1 || !first.Facts[0].Partial {
+			w.Fatalf("the feed begins with %+v", first)
+		}
+		w.cut(gulf, hub, memnet.Whole)
+		w.await(time.Minute, func() error {
+			if f, err := gulf.api().Fact(w.Context(), "bridge/1", "load_limit_t"); err != nil || f.Partial {
+				return errors.Join(err, errors.New("it has not caught up"))
+			}
+			return nil
+		})
+		gulf.halt()
+		gulf.start()
+		next, err := gulf.api().Changes(w.Context(), client.Cursor(first.Cursor))
+		if w.must(err); len(next.Facts) != 1 || next.Facts[0].Partial {
+			w.Errorf("the feed goes on with %+v", next)
+		}
 	})
 }

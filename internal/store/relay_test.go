@@ -17,7 +17,6 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/store"
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -315,9 +314,11 @@ func TestAMemberWhoseReportsDoNotComeIsNotNamedAsRelayed(t *testing.T) {
 				hinder(origin, relay, far)
 				time.Sleep(30 * time.Second)
 				if names(); name == "the relay is full" {
-					silent := far.raised("import_stalled", true)()
-					knownissue.Shows(w.T, "full-relay-stalls-with-no-alarm-beyond", silent != nil, "%v", silent)
+					w.must(far.raised("import_stalled", true)())
+					relay.publish(relay.state().NewLimits(relay.operator.Root, origin.name, quota.Amount{}))
+					w.await(time.Minute, far.imported(origin, origin.now()))
 				}
+				w.await(5*time.Second, far.raised("import_stalled", false))
 			})
 		})
 	}

@@ -10,4 +10,4 @@
 
 **Test.** `TestARelayedPointThatStandsRaisesAnAlarm`.
 
-**Cost.** None. A tester then found a variant that stays open, `full-relay-stalls-with-no-alarm-beyond`: if the relay takes no more of a member's reports, the inventories are not silent, and only the relay raises an alarm. A point that is behind may also be that of a healthy merge, so an alarm would have to watch for progress.
+**Cost.** None. A tester then found [a variant](full-relay-stalled-with-no-alarm-beyond.md): if the relay takes no more of a member's reports, the inventories are not silent, and only the relay raises an alarm. A point that is behind may also be that of a healthy merge, so an alarm would have to watch for progress.

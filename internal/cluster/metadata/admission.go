@@ -229,9 +229,30 @@ func (d *Draft) admit(candidates []*Application) {
 	d.Treaty = d.Treaty.With(members)
 }
 
-// WouldKeep reports whether a network that is admitted now would be a member under a draft.
-func (d *Draft) WouldKeep(a *Application) bool {
-	return slices.Contains(d.text.anchors, a.Anchor) || d.names[a.Anchor.Network] == a.Anchor && a.registrarsIn(d.text) > 0
+// Unkept returns the networks that a draft's parent has admitted, and that are no members under the draft, or would not be.
+func (s Admissions) Unkept(d *Draft) (names []string) {
+	parent := s.Draft(d.Treaty.Parent)
+	if parent == nil {
+		return nil
+	}
+	// Suppose that it is signed by all whom no signer goes without.
+	signatures := s.votes(kindSignature)
+	var without []string
+	for _, a := range parent.text.anchors {
+		without = append(without, signatures[voter{a, d.Digest}].Without...)
+	}
+	for _, a := range parent.text.anchors {
+		if _, signed := signatures[voter{a, d.Digest}]; !signed && !slices.Contains(without, a.Network) {
+			signatures[voter{a, d.Digest}] = vote{Without: without}
+		}
+	}
+	for _, a := range parent.admitted {
+		kept := d.text.carriesOn(parent.text, signatures) && d.names[a.Anchor.Network] == a.Anchor && a.registrarsIn(d.text) > 0
+		if !kept && !slices.Contains(d.anchors(), a.Anchor) && a.Anchor != s.home {
+			names = append(names, a.Anchor.Network)
+		}
+	}
+	return names
 }
 
 // admissionOf returns the application by which a draft has a member, or nil. A nil draft has none.

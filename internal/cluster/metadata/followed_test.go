@@ -2,10 +2,13 @@ package metadata_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/sharing"
+	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/tool/admin"
 )
 
@@ -118,5 +121,24 @@ func TestALossOutdatesALegacy(t *testing.T) {
 	check(hub.Add(metadata.SharingWord{Lost: "a disk", Former: []string{"leaver"}}.Sign(store(hub))))
 	if hub.State.Sharing().Relayable("leaver", "hub") {
 		t.Error("the hub has lost its disk, and still counts as holding the leaver's history")
+	}
+}
+
+func TestAFounderThatGoesOnAloneIsToldWhomItLosesAndCanAdmitThemAgain(t *testing.T) {
+	a, b := small("a"), small("b")
+	check(admin.Agree(append(must(a.Draft(b.Member())), strings.Replace(admissionTerms, `, "c"`, "", 1)...), a, b))
+	gulf := admit(small("gulf"), a, b)
+	meet(a, b, gulf)
+	alone := fmt.Sprintf("%s\n[admission]\nregistrars = [\"a\"]\nneeds = 1\nhighest_class = \"trained\"\n", treaty.Example([]treaty.Member{a.Member()}))
+	alone = strings.NewReplacer("version = 1", "version = 2", `parent = ""`, fmt.Sprintf("parent = %q", a.State.TreatyDigest())).Replace(alone)
+	check(a.Sign([]byte(alone), "b"))
+	unkept := func() []string { return metadata.AdmissionsOf(a.State).Unkept(a.State.Draft(a.State.TreatyDigest())) }
+	if !slices.Equal(unkept(), []string{"gulf"}) {
+		t.Errorf("it is told that it loses %v", unkept())
+	}
+	enter(gulf, a)
+	wantPartners(t, gulf, "a")
+	if wantPartners(t, a, "gulf"); len(unkept()) > 0 {
+		t.Errorf("it is still told that it loses %v", unkept())
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"example.org/entente/internal/federation/schedule"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/federation/verify"
+	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -36,6 +37,7 @@ type borrower struct {
 	moved  atomic.Pointer[time.Time]       // when the backlog was first seen, or a piece last came to any replica
 
 	seen       *inventory.Inventory
+	seenAt     time.Time
 	listed     [record.Partitions][]frontier.Span
 	silent     [record.Partitions]bool              // of which it says nothing
 	began      time.Time                            // when a backlog was first seen
@@ -62,6 +64,7 @@ type refusal struct {
 	until  time.Time
 	bulky  bool // first pieces were, so the wait does not hold back the patches of those that stand
 	astray bool // no way led to the origin, so a newer inventory ends the wait
+	joined bool // the later tiers are to be asked for as one piece, which a relay may have though it cannot reach the origin
 }
 
 // A relayedRequest is a piece to be fetched.
@@ -167,7 +170,7 @@ func (b *borrower) round() (got, failed bool) {
 	if v := pl.Catalog.Known(pl.owedBy(b.origin)); v == b.seen && b.content {
 		return false, false
 	} else if v != b.seen {
-		b.seen = v
+		b.seen, b.seenAt = v, time.Now()
 		b.listed, b.silent = pl.listedFor(v)
 		for p, r := range b.refusals {
 			if r.astray {
@@ -225,10 +228,10 @@ func (b *borrower) round() (got, failed bool) {
 func (b *borrower) forecast(led []record.Partition) (f summarysync.Forecast) {
 	pl := b.puller
 	var lacking [record.Partitions][]frontier.Span
-	var behind record.Partition
+	var behind, stranded []record.Partition
 	for _, p := range led {
 		if lacking[p] = pl.Ledger.Lacks(b.listed[p]...); len(lacking[p]) > 0 {
-			f.Partitions, behind = f.Partitions+1, p
+			f.Partitions, behind = f.Partitions+1, []record.Partition{p}
 		}
 		f.Begun = f.Begun || pl.Summaries.Chain(summarysync.Key{Origin: b.origin, Partition: p}) != nil
 	}
@@ -245,9 +248,12 @@ func (b *borrower) forecast(led []record.Partition) (f summarysync.Forecast) {
 	}
 	for _, p := range led {
 		if len(lacking[p]) > 0 {
-			f.Bytes += b.weigh(p, lacking[p])
+			if f.Bytes += b.weigh(p, lacking[p]); b.stranded(p) {
+				stranded = append(stranded, p)
+			}
 		}
 	}
+	f.Begun = f.Begun || len(stranded) > 0 && b.relayLends(stranded, piecePatience/4)
 	// A little is lacking whenever reports are on their way.
 	if f.Partitions == 0 || !f.Begun && pl.Limits.Most(f.Bytes/int64(f.Partitions)) == 0 {
 		b.began, b.lends = time.Time{}, false
@@ -257,7 +263,7 @@ func (b *borrower) forecast(led []record.Partition) (f summarysync.Forecast) {
 		b.began, b.before = time.Now(), weight
 		b.moved.Store(new(b.began))
 	}
-	f.Begun, f.Measured = f.Begun || b.relayLends(behind), time.Since(b.began)
+	f.Begun, f.Measured = f.Begun || b.relayLends(behind, 2*time.Second), time.Since(b.began)
 	f.Rate = float64(weight-b.before) / max(f.Measured.Seconds(), 1)
 	f.Crowded = pl.relaysCrowded()
 	b.weighBeside(&f)
@@ -287,10 +293,9 @@ func (b *borrower) weighBeside(f *summarysync.Forecast) {
 }
 
 // relayLends reports whether a relay has found the backlog worth a summary.
-func (b *borrower) relayLends(p record.Partition) bool {
-	const askEvery = 2 * time.Second
-	if next, ok := b.puller.Fetcher.WayTo(summarysync.Key{Origin: b.origin, Partition: p}, nil, b.turn); ok && !b.lends && time.Since(b.asked) > askEvery {
-		theirs, _ := b.lendable(next, []record.Partition{p}) // it is asked again
+func (b *borrower) relayLends(parts []record.Partition, askEvery time.Duration) bool {
+	if next, ok := b.puller.Fetcher.WayTo(summarysync.Key{Origin: b.origin, Partition: parts[0]}, nil, b.turn); ok && !b.lends && time.Since(b.asked) > askEvery {
+		theirs, _ := b.lendable(next, parts) // it is asked again
 		b.asked, b.lends = time.Now(), len(theirs.Scopes) > 0 || theirs.Soon
 	}
 	return b.lends
@@ -305,6 +310,21 @@ func (b *borrower) lendable(next fetch.Way, parts []record.Partition) (fetch.Len
 // weigh returns about how many bytes some of a partition's records that are lacking take.
 func (b *borrower) weigh(p record.Partition, spans []frontier.Span) int64 {
 	return max(int64(b.scale*float64(bytesOf(spans))), b.offered[p])
+}
+
+// stranded reports whether the origin has long been out of reach, and no relay offers what is lacking of a partition.
+// A relay's summary is then worth having, however short the history.
+func (b *borrower) stranded(p record.Partition) bool {
+	const after = 4 * watch.Heartbeat
+	return b.offered[p] == 0 && time.Since(b.seenAt) > after
+}
+
+// most returns the bytes past which a piece saves too little of some records that are lacking, or 0 if any would.
+func (b *borrower) most(p record.Partition, spans []frontier.Span) int64 {
+	if b.lends && b.stranded(p) {
+		return summarysync.MostBody
+	}
+	return b.puller.Limits.Most(b.weigh(p, spans))
 }
 
 // offeredBy returns, by partition, the most bytes of an origin's history that any partner has offered, and that have yet to come.
@@ -335,7 +355,7 @@ func (b *borrower) relayedRequest(p record.Partition, f summarysync.Forecast, pa
 	lacking := pl.Ledger.Lacks(b.listed[p]...)
 	chain, held := pl.Summaries.Chain(key), pl.Ledger.View(p, key.Owns)
 	basis, hopeful := pl.Summaries.Basis(b.origin), b.refusals[p].times < hopeless
-	l := &relayedRequest{Piece: summarysync.Piece{Tiers: summarysync.All, At: at}, most: pl.Limits.Most(b.weigh(p, lacking)), fresh: true}
+	l := &relayedRequest{Piece: summarysync.Piece{Tiers: summarysync.All, At: at}, most: b.most(p, lacking), fresh: true}
 	switch {
 	case !pl.Later(b.origin, at, pl.ImportPoint(key).Imported) || pl.HoldsPoint(b.origin) || b.silent[p]:
 		return nil
@@ -347,7 +367,10 @@ func (b *borrower) relayedRequest(p record.Partition, f summarysync.Forecast, pa
 		missing := summarysync.All &^ chain.Tiers
 		l.Scope, l.Tiers, l.At, l.fresh, l.most = chain.Opening, missing&-missing, chain.At, false, summarysync.MostBody
 		if chain.Patchable() {
-			l.most = pl.Limits.Most(b.weigh(p, chain.Opening.New))
+			l.most = b.most(p, chain.Opening.New)
+		}
+		if missing == summarysync.Later && b.refusals[p].joined {
+			l.Tiers = missing
 		}
 	case !patch && chain.At != watermark.Point{}:
 		return nil
@@ -443,10 +466,11 @@ func (b *borrower) prepare(next fetch.Way, relayed []*relayedRequest) (ready []*
 }
 
 // suits reports whether a relay's scope would give the picture without any history, and has not been refused before.
+// The records of a kind that home has declined would never follow.
 func (b *borrower) suits(scope *summarysync.Scope) bool {
 	held := b.puller.Ledger
 	return scope.Check() == nil && !scope.IsPatch() && b.refusals[scope.Key.Partition].times == 0 &&
-		len(held.Lacks(scope.Base...)) == 0 && len(held.Lacks(scope.New...)) > 0
+		len(held.Lacks(scope.Base...)) == 0 && len(held.Lacks(scope.New...)) > 0 && !slices.ContainsFunc(held.Lacks(scope.New...), b.puller.declines)
 }
 
 // note takes what came of asking for a piece.
@@ -458,7 +482,9 @@ func (b *borrower) note(p *summarysync.Piece, why error) {
 		*r, b.bytes = refusal{}, b.bytes+int64(len(p.Signed.Body))
 	case errors.Is(why, fetch.ErrNotYet):
 	case errors.Is(why, fetch.ErrNoWay):
-		r.until, r.astray = time.Now().Add(time.Minute), true
+		if r.joined, r.astray = p.Tiers == summarysync.Hazards && !r.joined, true; !r.joined {
+			r.until = time.Now().Add(time.Minute)
+		}
 	default:
 		b.puller.Log.Debug("relayed summary", "origin", b.origin, "partition", p.Scope.Key.Partition, "error", why)
 		r.times, r.until, r.bulky = r.times+1, time.Now().Add(afterDecline(r.times, why)), !p.Scope.IsPatch() && errors.Is(why, summarysync.ErrBulky)

@@ -52,9 +52,13 @@ func (pl *Puller) listedFor(v *inventory.Inventory) (listed [record.Partitions][
 	rules := pl.Board.State().Sharing()
 	listed, silent = v.Partitions(rules, pl.home)
 	for p := 0; p < len(listed) && len(rules.Declined(pl.home)) > 0; p++ {
-		listed[p] = slices.DeleteFunc(listed[p], func(span frontier.Span) bool { return rules.Declines(pl.home, span.Log) })
+		listed[p] = slices.DeleteFunc(listed[p], pl.declines)
 	}
 	return listed, silent
+}
+
+func (pl *Puller) declines(span frontier.Span) bool {
+	return pl.Board.State().Sharing().Declines(pl.home, span.Log)
 }
 
 // isOutdated reports whether a plan leaves out a kind that home has since taken up, so that its points would claim too much.
@@ -62,22 +66,25 @@ func (p plan) isOutdated(declined []string) bool {
 	return slices.ContainsFunc(p.skipped, func(s sharing.Stream) bool { return !slices.Contains(declined, s.Kind) })
 }
 
+// serveNeeds also passes on what home needs only for another neighbour.
 func (pl *Puller) serveNeeds(ctx context.Context, _ struct{}) (streams []sharing.Stream, _ error) {
 	state, caller, unlinked := pl.Board.State(), rpc.Caller(ctx).Network, pl.Catalog.Unlinked()
-	rules := state.Sharing()
+	rules, skipped := state.Sharing(), pl.skipped()
+	pl.needs.mu.Lock()
+	defer pl.needs.mu.Unlock()
 	for _, kind := range rules.Declined(caller) {
-		holds := func(other string) bool {
-			return !slices.Contains(unlinked, other) && !slices.Contains(rules.Declined(other), kind)
-		}
 		for _, origin := range unlinked {
+			stream := sharing.Stream{Origin: origin, Kind: kind}
+			holds := func(other string) bool {
+				return !slices.Contains(unlinked, other) && !rules.HasDeclined(other, kind) && !slices.Contains(pl.needs.of[other], stream)
+			}
 			// A neighbour that holds the kind may itself have no way to that origin, so that none is offered.
-			if stream := (sharing.Stream{Origin: origin, Kind: kind}); !slices.ContainsFunc(state.Partners(), holds) || pl.starves(origin) {
+			if !slices.Contains(skipped, stream) && (!slices.ContainsFunc(state.Partners(), holds) || pl.starves(origin)) {
 				streams = append(streams, stream)
 			}
 		}
 	}
-	skipped := pl.skipped()
-	return slices.DeleteFunc(streams, func(s sharing.Stream) bool { return slices.Contains(skipped, s) }), nil
+	return streams, nil
 }
 
 // starving notices that a relayed origin's inventories list optional kinds, and that no neighbour offers them.
@@ -86,16 +93,18 @@ type starving struct {
 	until atomic.Int64 // the Unix time until which any neighbour that has declined them should carry them
 }
 
-func (pl *Puller) noteStarving(s *starving, origin string, listed *[record.Partitions][]frontier.Span) {
+// noteStarving looks at all that home fetches, for itself or for a neighbour.
+func (pl *Puller) noteStarving(s *starving, v *inventory.Inventory) {
 	const after, lasts = 30 * time.Second, 24 * time.Hour
 	rules := pl.Board.State().Sharing()
 	if len(rules.Optional()) == 0 {
 		return
 	}
-	offered := pl.offeredBy(origin)
+	listed, _ := v.Partitions(rules, pl.home)
+	offered, skipped := pl.offeredBy(v.Subject.Network), pl.skipped()
 	unoffered := func(p record.Partition) bool {
 		return offered[p] == 0 && slices.ContainsFunc(listed[p], func(span frontier.Span) bool {
-			return slices.Contains(rules.Optional(), rules.KindOfLane(span.Log)) && len(pl.Ledger.Lacks(span)) > 0 && pl.Leads(p)
+			return rules.IsOptional(span.Log) && !rules.IsAmong(skipped, span.Log) && len(pl.Ledger.Lacks(span)) > 0 && pl.Leads(p)
 		})
 	}
 	if !slices.ContainsFunc(record.AllPartitions(), unoffered) {

@@ -10,6 +10,7 @@ import (
 
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/format/inventory"
+	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
@@ -26,6 +27,7 @@ type relaying struct {
 	silentSince [record.Partitions]time.Time // zero unless every inventory since has said nothing of the partition
 	stalled     atomic.Int64                 // the partitions of which that has lasted for stallAfter
 	starving    starving
+	arrears     arrears
 }
 
 // noteSilences counts the partitions of which an origin that is in reach has long given no point.
@@ -51,6 +53,9 @@ func (pl *Puller) relayedStall(origin string) string {
 	}
 	if stalled := r.(*relaying).stalled.Load(); stalled > 0 {
 		return fmt.Sprintf("%s is heard through a relay, but gives no import point for %d partitions. Have its operator run `entente health`.", origin, stalled)
+	}
+	if stalled := r.(*relaying).arrears.stalled.Load(); stalled > 0 {
+		return fmt.Sprintf("%s is heard through a relay, but no relay passes on its reports of %d partitions. Have the relays' operators run `entente health`.", origin, stalled)
 	}
 	return ""
 }
@@ -124,7 +129,7 @@ func (pl *Puller) earn(origin string, r *relaying, led []record.Partition, losse
 		r.seen = v
 		listed, silent := pl.listedFor(v)
 		r.noteSilences(&silent)
-		pl.noteStarving(&r.starving, origin, &listed)
+		pl.noteStarving(&r.starving, v)
 		for p, spans := range listed {
 			if r.losses[p] != losses[p] {
 				r.losses[p], r.debts[p] = losses[p], debt{}
@@ -139,13 +144,21 @@ func (pl *Puller) earn(origin string, r *relaying, led []record.Partition, losse
 	for _, p := range led {
 		pl.settle(&r.debts[p], origin, p, r.losses[p], false, held)
 	}
+	pl.noteArrears(r, origin, led)
 }
 
 // keepInventories asks for an inventory that shows the backlog behind each standing summary. Without one, the networks beyond would not know to ask for it.
 func (pl *Puller) keepInventories() {
+	listed := map[string]*[record.Partitions][]frontier.Span{}
 	for _, tip := range pl.Summaries.Tips() {
 		of := inventory.Subject{Network: tip.Key.Origin, Scope: inventory.Own}
-		if !pl.Later(of.Network, pl.Catalog.Known(of).Head.Point(), pl.ImportPoint(tip.Key).Imported) {
+		v := pl.Catalog.Known(of)
+		if listed[of.Network] == nil {
+			records, _ := v.Records()
+			listed[of.Network] = new(inventory.ByPartition(records))
+		}
+		// One from just before a cut may be later than the import point, and list none of the backlog.
+		if !pl.Later(of.Network, v.Head.Point(), pl.ImportPoint(tip.Key).Imported) || len(pl.Ledger.Lacks(listed[of.Network][tip.Key.Partition]...)) == 0 {
 			pl.Catalog.Refresh(of)
 		}
 	}

@@ -23,7 +23,7 @@ func (s *Server) routeLinks() {
 		})
 }
 
-// Links returns this store's Links.
+// Links returns this store's Links. A former member has none once its last reports have come, though answers still give its import point.
 func (s *Server) Links() answer.Links {
 	stats := s.Store.Stats()
 	if stats.Partitions == 0 {
@@ -40,6 +40,11 @@ func (s *Server) Links() answer.Links {
 		out.Now, out.Era = new(now.Label()), now.Era.Name()
 	}
 	for network, point := range stats.Imports {
+		if state := s.Board.State(); state.HasLeft(network) {
+			if _, parting := state.PartingWith(network); !parting {
+				continue
+			}
+		}
 		p := s.reader.Past.Partner(network, point, now)
 		p.Backlog, p.UrgentBacklog = stats.Backlog[network], stats.UrgentBacklog[network]
 		p.Stalled = s.reader.Past.Stalled(network, p)

@@ -132,9 +132,13 @@ func (s *Service) Label(fresh answer.Freshness, w When, c Charter, known *answer
 	return c.nameWithheld(s.label(fresh, w, known, labels...))
 }
 
-// nameWithheld adds to each import point the kinds that it then left out, and names those that were then declined.
+// nameWithheld adds to each import point the kinds that it then left out, and names those that were then declined. It leaves out the members that joined later.
 func (c Charter) nameWithheld(fresh answer.Freshness) answer.Freshness {
 	for network, point := range fresh.Imports {
+		if point.AsOf == nil && !c.State.EverMember(network) {
+			delete(fresh.Imports, network)
+			continue
+		}
 		point.Partial = c.State.Sharing().PartialShown(network, c.State.Home())
 		fresh.Imports[network] = point
 	}

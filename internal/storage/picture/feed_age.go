@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/timeline"
 )
 
@@ -37,8 +38,15 @@ func digestOf(e *edition) uint32 {
 			sum += xxh3.HashString(kind)
 		}
 	}
-	return uint32(sum) | 1
+	digest := uint32(sum)&^allPartial | 1
+	if e.policy.Sharing[sharing.EveryKind].Partial {
+		digest |= allPartial
+	}
+	return digest
 }
+
+// allPartial is the bit of a Frame's Policy which says that every kind was partial. The policies that follow keep no trace of that.
+const allPartial = 2
 
 // remarkedSince returns the test for things that may have become partial since an earlier read, or ceased to be.
 func (v View) remarkedSince(c Clock) func(thing string) bool {
@@ -49,7 +57,7 @@ func (v View) remarkedSince(c Clock) func(thing string) bool {
 	then := v.read.picture.former.where(func(e *edition) bool { return digestOf(e) == c.Policy })
 	return func(thing string) bool {
 		if then == nil {
-			return now.Of(thing).Ruled
+			return c.Policy&allPartial != 0 || now.Of(thing).Ruled
 		}
 		return then.policy.Sharing.Of(thing).Partial != now.Of(thing).Partial
 	}
