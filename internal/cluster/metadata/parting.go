@@ -4,10 +4,11 @@ import (
 	"maps"
 	"slices"
 
+	"example.org/entente/internal/base/sorted"
 	"example.org/entente/internal/platform/trust"
 )
 
-// partedMemo is the kind of the memo that ends a Parting. Its body is the treaty's digest and the other network's name.
+// partedMemo is the kind of the statement that ends a Parting. Its body is the treaty's digest and the other network's name.
 const partedMemo = "parted"
 
 // A Parting is what is left of the link between a member that has signed its own leaving and one that stayed.
@@ -20,9 +21,9 @@ type Parting struct {
 
 func (p Parting) name() string { return p.Treaty + " " + p.With }
 
-// End returns the memo that closes the link.
+// End returns the statement that closes the link. That of a member which stayed tells the others that it has the last reports.
 func (p Parting) End(id *trust.Identity) Document {
-	return NewStatement(id, partedMemo, []byte(p.name()), false)
+	return NewStatement(id, partedMemo, []byte(p.name()), !p.Leaving)
 }
 
 // Partings returns those of home that have not ended, by network. A pause holds one up at the gateway, like any link.
@@ -48,7 +49,7 @@ func (s *State) Partings() (open []Parting) {
 	}
 	for _, network := range slices.Sorted(maps.Keys(latest)) {
 		p := latest[network]
-		ends := func(m Statement) bool { return !m.Shared && string(m.Body) == p.name() }
+		ends := func(m Statement) bool { return m.Network == s.Home() && string(m.Body) == p.name() }
 		if !slices.Contains(s.partners, network) && !slices.ContainsFunc(s.Statements(partedMemo), ends) {
 			open = append(open, p)
 		}
@@ -64,6 +65,16 @@ func (s *State) PartingWith(network string) (Parting, bool) {
 		}
 	}
 	return Parting{}, false
+}
+
+// AwaitsLastReports reports whether a Parting with a network is open, and needs a link of its own.
+// It does not once a partner has taken all the last reports that home is owed, and so relays them.
+func (s *State) AwaitsLastReports(network string) bool {
+	p, open := s.PartingWith(network)
+	return open && (p.Leaving || !slices.ContainsFunc(s.Statements(partedMemo), func(m Statement) bool {
+		return string(m.Body) == p.name() && slices.Contains(s.partners, m.Network) &&
+			len(sorted.Minus(s.sharing.Withheld(network, m.Network), s.sharing.Withheld(network, s.Home()))) == 0
+	}))
 }
 
 // TreatyDocuments returns a treaty's text and its signatures.

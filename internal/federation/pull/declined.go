@@ -47,6 +47,16 @@ func (pl *Puller) skipped() (streams []sharing.Stream) {
 	return streams
 }
 
+// GoesWithout reports whether home leaves out a log that a network brings by a carried file, as it would on a link.
+// What a former member brings of its own is taken whole, since it could never be had again.
+func (pl *Puller) GoesWithout(giver string, log frontier.Log) bool {
+	state := pl.Board.State()
+	if log.Origin != giver && state.Paused(log.Origin) {
+		return true
+	}
+	return state.Sharing().Declines(pl.home, log) && !state.HasLeft(giver) && state.Sharing().IsAmong(pl.skipped(), log)
+}
+
 // listedFor is inventory.Inventory.Partitions for home, less what it has declined. Its import points say nothing of that.
 func (pl *Puller) listedFor(v *inventory.Inventory) (listed [record.Partitions][]frontier.Span, silent [record.Partitions]bool) {
 	rules := pl.Board.State().Sharing()

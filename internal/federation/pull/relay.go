@@ -64,9 +64,13 @@ func (pl *Puller) relayedStall(origin string) string {
 const CallRelayed rpc.Method[struct{}, []string] = "store/relayed"
 
 // serveRelayed leaves out a member that is paused at either end, or whose import point has fallen behind its inventories.
+// It names a leaver whose last reports a partner has taken.
 func (pl *Puller) serveRelayed(context.Context, struct{}) ([]string, error) {
 	state, led := pl.Board.State(), pl.led()
 	return slices.DeleteFunc(pl.Catalog.Unlinked(), func(origin string) bool {
+		if _, parting := state.PartingWith(origin); parting {
+			return state.AwaitsLastReports(origin)
+		}
 		heard := pl.Catalog.Known(pl.owedBy(origin)).Head.Point()
 		behind := func(p record.Partition) bool {
 			at := pl.ImportPoint(summarysync.Key{Origin: origin, Partition: p}).Imported

@@ -40,10 +40,8 @@ func (s *Server) Links() answer.Links {
 		out.Now, out.Era = new(now.Label()), now.Era.Name()
 	}
 	for network, point := range stats.Imports {
-		if state := s.Board.State(); state.HasLeft(network) {
-			if _, parting := state.PartingWith(network); !parting {
-				continue
-			}
+		if state := s.Board.State(); state.HasLeft(network) && !state.AwaitsLastReports(network) {
+			continue
 		}
 		p := s.reader.Past.Partner(network, point, now)
 		p.Backlog, p.UrgentBacklog = stats.Backlog[network], stats.UrgentBacklog[network]
