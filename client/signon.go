@@ -30,6 +30,12 @@ func (c *Client) FinishSignIn(ctx context.Context, end SignInEnd) (*Enrolled, er
 	return post[Enrolled](ctx, c, "/v1/sign-on/finish", end)
 }
 
+// SignOut ends the client's token, if a sign-in gave it, and reports whether it has.
+func (c *Client) SignOut(ctx context.Context) (ended bool, _ error) {
+	out, err := post[apitypes.SignedOut](ctx, c, "/v1/sign-on/end", struct{}{})
+	return err == nil && out.Ended, err
+}
+
 // Audit yields the audit log of one store, so give the client one URL. Its parameters are from, name and kind.
 func (c *Client) Audit(ctx context.Context, yield func(AuditEntry), options ...ReadOption) error {
 	_, err := c.download(ctx, io.Discard, "/v1/audit", query(options), func(r io.Reader) error {

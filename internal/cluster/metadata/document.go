@@ -46,6 +46,7 @@ const (
 	kindLimits           = "limits"
 	kindShare            = "share"
 	kindSignOn           = "sign-on"
+	kindSignOut          = "sign-out"
 	kindClusterVersion   = "cluster-version"
 	kindDecline          = "decline"
 	kindStatement        = "statement"
@@ -101,6 +102,7 @@ var kinds = []kind{
 	{name: kindRevocation, newBody: fresh[revocation], byRoot: true, byStore: true, budgetMiB: 32, overdraws: true},
 	{name: kindTokenRevocation, newBody: fresh[revocation], byRoot: true, byStore: true, homeOnly: true},
 	{name: kindSourceRetirement, newBody: fresh[revocation], byRoot: true, byStore: true, homeOnly: true},
+	{name: kindSignOut, newBody: fresh[revocation], byStore: true, homeOnly: true},
 	{name: kindFirstPause, newBody: fresh[control], byRoot: true, byStore: true, homeOnly: true},
 	{name: kindFirstCap, newBody: fresh[control], byRoot: true, byStore: true, homeOnly: true},
 	{name: kindPause, newBody: fresh[control], byRoot: true, byStore: true, budgetMiB: 4, vital: true},

@@ -110,7 +110,7 @@ func (s *revocations) RevocationsOf(name string) (docs []Document) {
 	return docs
 }
 
-var revocationKinds = []string{kindRevocation, kindHomeRevocation, kindTokenRevocation, kindSourceRetirement}
+var revocationKinds = []string{kindRevocation, kindHomeRevocation, kindTokenRevocation, kindSourceRetirement, kindSignOut}
 
 // A homeName is a name in one of home's documents of some kind.
 type homeName struct{ kind, name string }
@@ -126,7 +126,7 @@ type revocations struct {
 
 func (s *builder) deriveRevocations() {
 	r := revocations{sources: map[verdict.Source]bool{}, named: map[homeName]*entry{}, atHome: map[string][]*entry{}}
-	for _, e := range slices.Concat(s.byKind[kindRevocation], s.byKind[kindTokenRevocation], s.byKind[kindSourceRetirement]) {
+	for _, e := range slices.Concat(s.byKind[kindRevocation], s.byKind[kindTokenRevocation], s.byKind[kindSourceRetirement], s.byKind[kindSignOut]) {
 		for _, name := range e.body.(*revocation).Names {
 			if e.Anchor == s.home {
 				r.named[homeName{e.Kind, name}] = e
@@ -160,7 +160,7 @@ func compareSources(a, b verdict.Source) int {
 // Revoked returns every network's revoked sources, sorted.
 func (s *revocations) Revoked() []verdict.Source { return s.sorted }
 
-// RevocationsMade counts the names in each kind of home's revocations and retirements, however often each was signed.
+// RevocationsMade counts the names in each kind of home's revocations, retirements and sign-outs, however often each was signed.
 func (s *revocations) RevocationsMade() int { return len(s.named) + len(s.atHome) }
 
 // MayHaveEndedAnOperator reports whether home has rotated its root, or revoked a name that may be an operator's.

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"bytes"
+	"fmt"
 
 	"example.org/entente/internal/model/signon"
 	"example.org/entente/internal/platform/trust"
@@ -40,3 +41,16 @@ func NewSignOn(s *State, root *trust.Root, table *signon.Table) Document {
 
 // HasHadSignOn reports whether anybody can have signed on.
 func HasHadSignOn(s *State) bool { return len(s.byKind[kindSignOn]) > 0 }
+
+// shiftOf names the token of one sign-in.
+func shiftOf(c trust.Claims) string { return fmt.Sprintf("%s\n%d %d", c.Name, c.Ends.Era, c.Ends.MS) }
+
+// NewSignOut returns the document that ends the tokens with the name and the deadline of some claims.
+func NewSignOut(by trust.Signer, c trust.Claims) Document {
+	return by.Document(kindSignOut, revocation{[]string{shiftOf(c)}})
+}
+
+// SignedOut reports whether a sign-out has ended the token with these claims.
+func SignedOut(s *State, c trust.Claims) bool {
+	return s.named[homeName{kindSignOut, shiftOf(c)}] != nil
+}

@@ -27,6 +27,11 @@ type SignInEnd struct {
 	Use      string `json:"use,omitempty" enum:"read,report" doc:"Pass over the person's groups that may not do this."`
 }
 
+// SignedOut is the answer to a sign-out.
+type SignedOut struct {
+	Ended bool `json:"ended" doc:"False for a token that an operator issued, which goes on working."`
+}
+
 // A ClientSecret is the one by which the provider knows the network. No route gives it back.
 type ClientSecret struct {
 	Secret string `json:"secret" minLength:"1" maxLength:"1000"`

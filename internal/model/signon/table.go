@@ -25,7 +25,9 @@ type Table struct {
 	NameClaim    string   `json:"name_claim"`
 	GroupsClaim  string   `json:"groups_claim"`
 	Groups       []Group  `json:"groups"`
-	// Renamed gives a new name to a person whose old one has been revoked or retired.
+	// Named gives a name to the provider's subject.
+	Named map[string]string `json:"named,omitempty"`
+	// Renamed gives a new name to a newcomer whose own is taken. It moves nobody who has a name, since two people may have had that address.
 	Renamed map[string]string `json:"renamed,omitempty"`
 }
 
@@ -56,7 +58,7 @@ func Parse(text []byte) (*Table, error) {
 		t := &Table{
 			Issuer: top.Get("issuer").Text(), ClientID: top.Get("client_id").Text(), ClientSecret: optional(top.Get("client_secret")),
 			NameClaim: cmp.Or(optional(top.Get("name_claim")), "email"), GroupsClaim: cmp.Or(optional(top.Get("groups_claim")), "groups"),
-			Scopes: []string{"email", "profile"}, Renamed: map[string]string{},
+			Scopes: []string{"email", "profile"}, Named: map[string]string{}, Renamed: map[string]string{},
 		}
 		if err := CheckURL(t.Issuer); err != nil {
 			top.Get("issuer").Fail("%v", err)
@@ -77,8 +79,11 @@ func Parse(text []byte) (*Table, error) {
 			t.Groups = append(t.Groups, readGroup(g, shift, seen))
 		}
 		for _, r := range top.Get("rename").List(0, 10_000) {
-			r.Table("from", "to")
-			t.Renamed[r.Get("from").Text()] = r.Get("to").Text()
+			if r.Table("subject", "from", "to"); !r.Get("from").Present() {
+				t.Named[r.Get("subject").Text()] = r.Get("to").Text()
+			} else if t.Renamed[r.Get("from").Text()] = r.Get("to").Text(); r.Get("subject").Present() {
+				r.Get("from").Fail("cannot stand beside subject")
+			}
 		}
 		return t
 	})
@@ -146,10 +151,11 @@ func (t *Table) Match(groups []string, fits func(Group) bool) (Group, bool) {
 	return Group{}, false
 }
 
-// Rename returns what a name has become.
-func (t *Table) Rename(name string) string {
-	for range len(t.Renamed) { // a circle ends too
-		name = cmp.Or(t.Renamed[name], name)
+// Renames returns a name, and then each that Renamed makes of it in turn.
+func (t *Table) Renames(name string) []string {
+	names := []string{name}
+	for next := t.Renamed[name]; next != "" && !slices.Contains(names, next); next = t.Renamed[next] {
+		names = append(names, next)
 	}
-	return name
+	return names
 }

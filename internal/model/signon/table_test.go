@@ -27,6 +27,10 @@ to = "ann 2"
 [[rename]]
 from = "ann 2"
 to = "ann 3"
+
+[[rename]]
+subject = "00u1"
+to = "bo 2"
 `
 
 func TestTheFirstGroupOfTheTableDecides(t *testing.T) {
@@ -41,8 +45,8 @@ func TestTheFirstGroupOfTheTableDecides(t *testing.T) {
 	if g, found := table.Match([]string{"Duty", ""}, every); found {
 		t.Errorf("a stranger is %+v", g)
 	}
-	if name := table.Rename("ann"); name != "ann 3" {
-		t.Errorf("ann is %q", name)
+	if names := table.Renames("ann"); strings.Join(names, ", ") != "ann, ann 2, ann 3" || table.Named["00u1"] != "bo 2" {
+		t.Errorf("ann is %q, and the subjects are %q", names, table.Named)
 	}
 }
 
@@ -53,6 +57,8 @@ func TestAMistakeIsNamedWithItsLine(t *testing.T) {
 		{`"officer"`, `"source"`, "line 7"},
 		{`level = "commander"`, "", "level"},
 		{`name = "staff"`, `name = "duty"`, "line 12"},
+		{`subject = "00u1"`, "", "subject"},
+		{`subject = "00u1"`, "from = 'bo'\nsubject = '00u1'", "beside subject"},
 		{`shift = "12h"`, `ca = "ca.pem"`, "PEM"},
 	} {
 		if _, err := Parse([]byte(strings.Replace(example, c[0], c[1], 1))); err == nil || !strings.Contains(err.Error(), c[2]) {

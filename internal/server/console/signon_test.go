@@ -46,11 +46,17 @@ func (b *tab) leave(text string) {
 // logIn fills in the provider's own pages.
 func (b *tab) logIn(login string) {
 	b.t.Helper()
+	b.logInAgain(login)
+	b.leave("Continue")
+}
+
+// logInAgain is logIn for somebody who has given their consent before.
+func (b *tab) logInAgain(login string) {
+	b.t.Helper()
 	b.arrive(`document.querySelector("[name=login]")`)
 	b.fill("[name=login]", login)
 	b.fill("[name=password]", "any")
 	b.leave("Sign-in")
-	b.leave("Continue")
 }
 
 func (b *tab) back() {
@@ -102,6 +108,7 @@ func TestPeopleSignInThroughARealProvider(t *testing.T) {
 		b.see(".partner", "Your sign-in ends in")
 		b.fits("shift ends")
 		b.leave("Sign in again")
+		b.logInAgain("ann+duty")
 		b.back()
 		b.see(".me", "ann@example.gov")
 	})
@@ -115,10 +122,26 @@ func TestPeopleSignInThroughARealProvider(t *testing.T) {
 	})
 	p.click("a", "sign in again")
 	p.leave("Sign in with")
+	p.logInAgain("bo+roads")
 	p.back()
 	labtest.Await(t, "the report that waited", func() bool {
 		fact, err := l.Operator("norvale").Fact(t.Context(), "bridge/1", "status")
 		return err == nil && strings.Contains(fmt.Sprint(fact.Inputs), "bo@example.gov")
+	})
+
+	b.step("signing out ends the token, and the next person is asked who they are", func() {
+		signedOut := strings.Trim(b.run(`sessionStorage.getItem("entente.token")`), `"`)
+		b.click("button", "Sign out")
+		labtest.Await(t, "the token to end", func() bool {
+			_, err := l.Operator("norvale").As(signedOut).Me(t.Context())
+			return strings.Contains(fmt.Sprint(err), "signing out")
+		})
+		b.leave("Sign in with")
+		b.logInAgain("di+duty")
+		b.arrive(`[...document.querySelectorAll("button")].some((b) => b.textContent === "Continue" && b.classList.contains("login-submit"))`)
+		b.leave("Continue")
+		b.back()
+		b.see(".me", "di@example.gov")
 	})
 
 	command := exec.CommandContext(t.Context(), entente, "sign-in", "--url", store, "--port", back)

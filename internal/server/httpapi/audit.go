@@ -42,7 +42,7 @@ func trailOf(ctx context.Context) *trail {
 
 // noteCaller takes the result of checking a token. One that has ended still names its holder.
 func noteCaller(ctx context.Context, token string, c trust.Claims, err error) {
-	if errors.Is(err, errExpired) || errors.Is(err, metadata.ErrRevoked) || errors.Is(err, metadata.ErrRetired) {
+	if errors.Is(err, errExpired) || errors.Is(err, errSignedOut) || errors.Is(err, metadata.ErrRevoked) || errors.Is(err, metadata.ErrRetired) {
 		c = trust.ClaimsOf(token)
 	}
 	trailOf(ctx).caller = c

@@ -3,14 +3,19 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/platform/trust"
 )
 
-var errExpired = errors.New("token has expired; sign in again, or ask an operator for another")
+var (
+	errExpired   = errors.New("token has expired; sign in again, or ask an operator for another")
+	errSignedOut = errors.New("token was ended by signing out; sign in again")
+)
 
 // checkToken is Board.CheckToken, for a token that may also have expired.
 func (s *Server) checkToken(token string) (trust.Claims, error) {
@@ -20,8 +25,13 @@ func (s *Server) checkToken(token string) (trust.Claims, error) {
 	} else if s.timeLeft(c.Ends) <= 0 {
 		return trust.Claims{}, errExpired
 	}
-	// An operator who has signed on is enrolled, and is shut out as any other.
-	return c, s.Board.State().TokenEnded(trust.Claims{Role: trust.RoleOfficer, Name: c.Name})
+	// An operator who has signed on is enrolled, and is shut out as any other. Its deputy ends with it.
+	holder, _, _ := strings.Cut(c.Name, deputyMark)
+	state := s.Board.State()
+	if metadata.SignedOut(state, trust.Claims{Name: holder, Ends: c.Ends}) {
+		return trust.Claims{}, errSignedOut
+	}
+	return c, state.TokenEnded(trust.Claims{Role: trust.RoleOfficer, Name: holder})
 }
 
 // timeLeft needs no majority. It counts no time while every store was off, so a power cut signs nobody out.

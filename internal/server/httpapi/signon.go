@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -30,6 +31,7 @@ func (s *Server) routeSignOn() {
 	route(s, "GET /v1/sign-on", Anyone.Reading(OwnView), "Say whether people can sign in through a provider", h.signOn)
 	route(s, "POST /v1/sign-on/start", Anyone.Reading(OwnView), "Get the address at which a person signs in", h.startSignIn)
 	route(s, "POST /v1/sign-on/finish", Anyone, "Trade the provider's code for a shift's token", h.finishSignIn)
+	route(s, "POST /v1/sign-on/end", Members, "Sign out, and so end the token of a sign-in", h.signOut)
 	route(s, "POST /v1/sign-on/secret", Operators, "Give the stores the client's secret, for a table to name", h.keepSecret)
 }
 
@@ -136,31 +138,63 @@ func (s signOnRoutes) finishSignIn(ctx context.Context, in *stranger[apitypes.Si
 	return tokenFor(ctx, s.Server, c, "")
 }
 
+// subjectOf returns that by which the roster knows a person.
+func subjectOf(t *signon.Table, p provider.Person) string { return t.Issuer + "\n" + p.Subject }
+
+// nameOf returns the name with which a person first came, and the one that they have now. Only a rename of their subject moves somebody who has a name.
+func (s signOnRoutes) nameOf(ctx context.Context, t *signon.Table, p provider.Person) (first, name string, err error) {
+	first, err = s.roster.NameOf(ctx, subjectOf(t, p))
+	switch {
+	case err != nil:
+		return "", "", err
+	case first == "" && p.Unchecked != nil:
+		return "", "", problem(http.StatusForbidden, "a first sign-in needs the provider's word that your address is verified; try again later: %v", p.Unchecked)
+	case t.Named[p.Subject] != "":
+		return cmp.Or(first, p.Name), t.Named[p.Subject], nil
+	case first == "":
+		names := t.Renames(p.Name)
+		return p.Name, names[len(names)-1], nil
+	}
+	name, err = s.roster.LastHeld(ctx, subjectOf(t, p), t.Renames(first))
+	return first, name, err
+}
+
 // admitPerson enrols a person with a group's standing, and returns the claims for one shift.
 func (s signOnRoutes) admitPerson(ctx context.Context, t *signon.Table, p provider.Person, g signon.Group) (c trust.Claims, _ error) {
-	first, err := s.roster.NameOf(ctx, p.Subject)
+	first, name, err := s.nameOf(ctx, t, p)
 	if err != nil {
 		return c, err
-	} else if first == "" {
-		first = p.Name
 	}
-	c = trust.Claims{Role: g.Role, Name: t.Rename(first), Authority: g.Authority, Level: g.Level}
+	c = trust.Claims{Role: g.Role, Name: name, Authority: g.Authority, Level: g.Level}
 	if err := c.Check(); err != nil || c.Name == record.NoticeSource || isDeputy(c) {
 		return c, problem(http.StatusForbidden, "the name %.200q cannot be used here; ask your operator", c.Name)
 	}
 	// A change of group must not let anybody back in.
 	for _, role := range []string{trust.RoleOfficer, trust.RoleOperator} {
 		if ended := s.ended(trust.Claims{Role: role, Name: c.Name}); ended != "" {
-			return c, problem(http.StatusForbidden, "%q has been %s; ask your operator for a new name", c.Name, ended)
+			return c, problem(http.StatusForbidden, "%q has been %s; ask your operator for a new name, for the subject %.255q", c.Name, ended, p.Subject)
 		}
 	}
-	if err := s.roster.Admit(ctx, p.Subject, first, c); errors.Is(err, enrolment.ErrTaken) {
-		return c, problem(http.StatusForbidden, "%v; ask your operator for a new name", err)
+	if err := s.roster.Admit(ctx, subjectOf(t, p), first, c); errors.Is(err, enrolment.ErrTaken) {
+		return c, problem(http.StatusForbidden, "%v; ask your operator for a new name, for the subject %.255q", err, p.Subject)
 	} else if err != nil {
 		return c, err
 	}
 	c.Ends, err = s.deadline(ctx, time.Duration(g.ShiftMS)*time.Millisecond)
 	return c, err
+}
+
+// signOut leaves a token that an operator issued as it is, since its holder could not get another by signing in.
+func (s signOnRoutes) signOut(ctx context.Context, _ *struct{}) (out apitypes.SignedOut, _ error) {
+	c := ctx.Value(claimsKey{}).(trust.Claims)
+	if c.Ends == (trust.Deadline{}) {
+		return out, nil
+	}
+	people, err := s.roster.People(ctx, []trust.Claims{c})
+	if out.Ended = people[0] != nil; err != nil || !out.Ended {
+		return out, err
+	}
+	return out, s.Board.Publish(ctx, metadata.NewSignOut(s.Identity, c))
 }
 
 // screenPeople adds a refusal for each enrolment whose name is that of a person who signs on. Nobody else is given their token.

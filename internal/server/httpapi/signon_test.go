@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +24,7 @@ import (
 	"example.org/entente/client"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/signon"
+	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/testkit/lab/labtest"
 	"example.org/entente/internal/tool/admin"
 )
@@ -33,6 +35,7 @@ type laxProvider struct {
 	t      *testing.T
 	server *httptest.Server
 	key    *ecdsa.PrivateKey
+	info   atomic.Value // the text that UserInfo gives, or "" if it fails
 }
 
 func newLaxProvider(t *testing.T, l labtest.Lab) *laxProvider {
@@ -40,7 +43,18 @@ func newLaxProvider(t *testing.T, l labtest.Lab) *laxProvider {
 	p.key, _ = ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	described := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: p.key.Public(), KeyID: "k", Algorithm: oidc.ES256}}, Algorithms: []string{oidc.ES256}}
 	p.server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path != "/token" {
+		switch info, set := p.info.Load().(string); {
+		case r.URL.Path == "/userinfo" && set && info == "":
+			http.Error(w, "", http.StatusServiceUnavailable)
+			return
+		case r.URL.Path == "/userinfo" && set:
+			fmt.Fprint(w, info)
+			return
+		case strings.HasSuffix(r.URL.Path, "openid-configuration") && set:
+			fmt.Fprintf(w, `{"issuer":%[1]q,"authorization_endpoint":"%[1]s/auth","token_endpoint":"%[1]s/token","jwks_uri":"%[1]s/keys",`+
+				`"userinfo_endpoint":"%[1]s/userinfo","id_token_signing_alg_values_supported":["ES256"]}`, p.server.URL)
+			return
+		case r.URL.Path != "/token":
 			described.ServeHTTP(w, r)
 			return
 		}
@@ -130,6 +144,9 @@ func TestWrongExpiredAndReplayedSignInsAreRefused(t *testing.T) {
 		"another issuer": {"iss": "https://other.example"}, "another audience": {"aud": "other"}, "another client": {"azp": "other"},
 		"an expired answer": {"exp": time.Now().Add(-time.Minute).Unix()}, "another nonce": {"nonce": "other"}, "no nonce": {"nonce": ""},
 		"no subject": {"sub": ""}, "no name": {"email": ""}, "an unverified address": {"email_verified": false},
+		"an answer that had expired as it was made": {"iat": time.Now().Add(2000 * time.Hour).Unix()},
+		"an earlier person's session":               {"iat": time.Now().Unix(), "auth_time": time.Now().Add(-time.Hour).Unix()},
+		"groups that are left out":                  {"groups": nil, "_claim_names": claims{"groups": "src1"}},
 	} {
 		p.refuses(why, http.StatusUnauthorized, p.answer(changed))
 	}
@@ -177,7 +194,12 @@ func TestAPersonStaysOneWitness(t *testing.T) {
 	is(promoted, "retired")
 	p.refuses("a retired person", http.StatusForbidden, p.answer(claims{"email": "new@example.gov", "groups": "it"}))
 	p.sign(`rename = [{ from = "ann@example.gov", to = "ann 2" }]`)
-	is(p.signIn(nil), "ann 2 officer")
+	p.refuses("a retired person whose address is renamed", http.StatusForbidden, p.answer(nil))
+	is(p.signIn(claims{"sub": "2"}), "ann 2 officer")
+	is(p.signIn(claims{"sub": "2", "email": "married@example.gov"}), "ann 2 officer")
+	p.sign(`rename = [{ subject = "1", to = "ann 3" }]`)
+	p.refuses("a newcomer with the address of a renamed person", http.StatusForbidden, p.answer(claims{"sub": "4"}))
+	is(p.signIn(nil), "ann 3 officer")
 }
 
 func TestTokensExpireByTheNetworksTimeAndTheLogHasNoSecret(t *testing.T) {
@@ -225,6 +247,57 @@ func TestTokensExpireByTheNetworksTimeAndTheLogHasNoSecret(t *testing.T) {
 	for _, secret := range []string{"ent1_", end.Code, end.Verifier, codes[0].Code, "secret of the client", "refuge"} {
 		if bytes.Contains(log, []byte(secret)) {
 			t.Errorf("the log has %.20q:\n%s", secret, log)
+		}
+	}
+}
+
+func TestTheProvidersClockNeedNotAgreeWithTheStores(t *testing.T) {
+	p := newLaxProvider(t, labtest.Start(t, 1, 1, "norvale"))
+	for _, ahead := range []time.Duration{-time.Hour, time.Hour} {
+		now := time.Now().Add(ahead).Unix()
+		p.signIn(claims{"iat": now, "nbf": now, "auth_time": now, "exp": now + 300})
+	}
+}
+
+func TestAnAddressThatUserInfoCallsUnverifiedIsNobodysName(t *testing.T) {
+	p := newLaxProvider(t, labtest.Start(t, 1, 1, "norvale"))
+	p.info.Store(`{"sub":"2","email":"ann@example.gov","email_verified":false}`)
+	p.refuses("an unverified address", http.StatusUnauthorized, p.answer(claims{"sub": "2"}))
+	p.info.Store(`{"sub":"2","email":"bo@example.gov","email_verified":true}`)
+	p.refuses("an address beside the verified one", http.StatusUnauthorized, p.answer(claims{"sub": "2"}))
+	p.info.Store("")
+	p.refuses("an address that cannot be checked", http.StatusForbidden, p.answer(claims{"sub": "2"}))
+	p.info.Store(`{"sub":"1","email":"ann@example.gov","email_verified":true}`)
+	p.signIn(nil)
+	p.info.Store("")
+	p.signIn(nil) // who has a name needs no check of it
+}
+
+func TestSigningOutEndsTheTokenOfThatSignInAtEveryStore(t *testing.T) {
+	p := newLaxProvider(t, labtest.Start(t, 3, 1, "norvale"))
+	operator := p.Operator("norvale")
+	token, _ := p.finish(p.answer(claims{"groups": "it"}))
+	deputy, err := operator.As(token).Enrol(t.Context(), client.Enrolment{Name: "ann@example.gov (operator, as commander)", Role: "officer", Authority: "EOC", Level: "commander"})
+	must(t, err)
+	p.Do("advance", "1m")
+	elsewhere, _ := p.finish(p.answer(claims{"groups": "it"}))
+	visitor, err := operator.Enrol(t.Context(), client.Enrolment{Name: "visitor", Role: "reader", Lasts: 3600})
+	must(t, err)
+	for _, leaving := range []string{token, visitor, p.Networks["norvale"].OperatorToken} {
+		if ended, err := operator.As(leaving).SignOut(t.Context()); err != nil || ended != (leaving == token) {
+			t.Errorf("a sign-out gives %v, %v", ended, err)
+		}
+	}
+	for _, store := range p.Networks["norvale"].URLs {
+		for token, want := range map[string]int{token: http.StatusUnauthorized, deputy: http.StatusUnauthorized, elsewhere: http.StatusOK, visitor: http.StatusOK} {
+			status := 0
+			labtest.Await(t, "an answer", func() bool {
+				status, _, _ = p.Get(store+"/v1/facts", token)
+				return status != http.StatusServiceUnavailable
+			})
+			if status != want {
+				t.Errorf("%+v gets %d, want %d", trust.ClaimsOf(token), status, want)
+			}
 		}
 	}
 }

@@ -17,10 +17,7 @@ func errBorne(name string) error {
 // Unborne returns, for each name, nil if nobody has had its token but those who knew a secret,
 // or else an error that wraps ErrTaken. The first release kept no account, so all its names have had theirs.
 func (r *Roster) Unborne(ctx context.Context, names []string, secret string) ([]error, error) {
-	things := make([]string, len(names))
-	for i, name := range names {
-		things[i] = sourcePrefix + name
-	}
+	things := sourceThings(names)
 	held, err := r.read(ctx, things...)
 	refusals := make([]error, len(names))
 	for i, thing := range things {

@@ -41,6 +41,18 @@ func (r *Roster) NameOf(ctx context.Context, subject string) (string, error) {
 	return "", err
 }
 
+// LastHeld returns the last of some names that a subject has been given, or else the first.
+func (r *Roster) LastHeld(ctx context.Context, subject string, names []string) (string, error) {
+	things := sourceThings(names[1:])
+	held, err := r.read(ctx, things...)
+	for i, thing := range slices.Backward(things) {
+		if slices.Contains(standing(held[thing], personAttribute), digest(subject)) {
+			return names[1+i], nil
+		}
+	}
+	return names[0], err
+}
+
 // Admit gives a subject a name for good, and enrols that with a standing in place of any earlier one.
 // first is the subject's name before any renaming. It fails with ErrTaken if the name is somebody else's.
 func (r *Roster) Admit(ctx context.Context, subject, first string, c trust.Claims) error {

@@ -52,6 +52,14 @@ func (r *Roster) Register(home *http.ServeMux) {
 	r.list().Register(r.store, home)
 }
 
+func sourceThings(names []string) []string {
+	things := make([]string, len(names))
+	for i, name := range names {
+		things[i] = sourcePrefix + name
+	}
+	return things
+}
+
 func standingOf(c trust.Claims) string {
 	return strings.Join([]string{c.Role, c.Name, c.Authority, c.Level}, "\n")
 }

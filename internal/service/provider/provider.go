@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -30,6 +31,8 @@ const (
 	maxAnswer = 1 << 20
 	// keptFor is how long the provider's description of itself is used.
 	keptFor = 10 * time.Minute
+	// askedWithin is how long before its answer the provider must have asked who the person is.
+	askedWithin = 10 * time.Minute
 )
 
 // ErrRefused means that the provider does not vouch for a sign-in. With any other error, it may not have been reached.
@@ -109,21 +112,25 @@ func nonceOf(verifier string) string {
 }
 
 // Begin returns where to send a browser, the state with which it must come back, and the verifier that Finish needs.
+// The provider is told to ask who it is, since its own session may be that of the last person at a shared browser.
 func (c *Client) Begin(ctx context.Context, t *signon.Table, redirect string) (url, state, verifier string, _ error) {
 	d, err := c.discover(ctx, t)
 	if err != nil {
 		return "", "", "", err
 	}
 	state, verifier = rand.Text(), oauth2.GenerateVerifier()
-	return d.config(redirect, "").AuthCodeURL(state, oauth2.S256ChallengeOption(verifier), oidc.Nonce(nonceOf(verifier))), state, verifier, nil
+	return d.config(redirect, "").AuthCodeURL(state, oauth2.S256ChallengeOption(verifier), oidc.Nonce(nonceOf(verifier)),
+		oauth2.SetAuthURLParam("prompt", "login"), oauth2.SetAuthURLParam("max_age", fmt.Sprint(askedWithin.Seconds()))), state, verifier, nil
 }
 
 // A Person is somebody for whom the provider has vouched.
 type Person struct {
-	Subject string // with its issuer
+	Subject string // as the provider gives it
 	Name    string
 	Groups  []string
 	Nonce   string // of this sign-in
+	// Unchecked is why the provider could not be asked whether it has verified the name. Nobody is then to be given that name.
+	Unchecked error
 }
 
 // Finish trades the code that a browser brought back for the provider's word.
@@ -142,10 +149,8 @@ func (c *Client) Finish(ctx context.Context, t *signon.Table, secret, redirect, 
 		return none, fmt.Errorf("ask %s: %w", t.Issuer, err)
 	}
 	raw, _ := token.Extra("id_token").(string)
-	id, err := d.Verifier(&oidc.Config{ClientID: t.ClientID}).Verify(ctx, raw)
-	switch _, expired := errors.AsType[*oidc.TokenExpiredError](err); {
-	case expired:
-		return none, fmt.Errorf("%w: it has expired, or this store's wall clock is ahead of the provider's", ErrRefused)
+	id, err := d.Verifier(&oidc.Config{ClientID: t.ClientID, SkipExpiryCheck: true}).Verify(ctx, raw)
+	switch {
 	case err != nil:
 		return none, fmt.Errorf("%w: %.200s", ErrRefused, err.Error())
 	case id.Nonce != nonceOf(verifier) || id.Subject == "":
@@ -158,16 +163,44 @@ func (c *Client) Finish(ctx context.Context, t *signon.Table, secret, redirect, 
 	if party := claim(claims, "azp"); party.Exists() && party.Str != t.ClientID {
 		return none, fmt.Errorf("%w: the provider's answer is for another client", ErrRefused)
 	}
-	sources := []json.RawMessage{claims}
-	// Many providers leave the name or the groups to a second call.
-	if (!claim(claims, t.NameClaim).Exists() || !claim(claims, t.GroupsClaim).Exists()) && d.UserInfoEndpoint() != "" {
-		info, err := d.UserInfo(ctx, oauth2.StaticTokenSource(token))
-		if err != nil {
-			return none, fmt.Errorf("ask %s for the person's groups: %.200s", t.Issuer, err.Error())
+	if err := checkTimes(id, claims); err != nil {
+		return none, err
+	}
+	return d.describe(ctx, token, id, claims)
+}
+
+// checkTimes goes by the provider's own clock, if the answer shows it. The store has just fetched that answer, and its nonce is spent once.
+func checkTimes(id *oidc.IDToken, claims json.RawMessage) error {
+	now := id.IssuedAt
+	if !claim(claims, "iat").Exists() {
+		now = time.Now()
+	}
+	if asked := claim(claims, "auth_time"); asked.Int() > 0 && now.Sub(time.Unix(asked.Int(), 0)) > askedWithin {
+		return fmt.Errorf("%w: the provider has not just asked who you are; sign in again", ErrRefused)
+	} else if !id.Expiry.After(now) {
+		return fmt.Errorf("%w: the provider's answer has expired", ErrRefused)
+	}
+	return nil
+}
+
+// describe makes a second call if the provider has left the name, the groups, or whether an address is verified to that, as many do.
+func (d *discovery) describe(ctx context.Context, token *oauth2.Token, id *oidc.IDToken, claims json.RawMessage) (Person, error) {
+	t, sources := d.table, []json.RawMessage{claims}
+	whole := claim(claims, t.NameClaim).Exists() && claim(claims, t.GroupsClaim).Exists()
+	if d.UserInfoEndpoint() == "" || whole && (t.NameClaim != "email" || claim(claims, "email_verified").Exists()) {
+		return personOf(t, id, sources)
+	}
+	info, err := d.UserInfo(ctx, oauth2.StaticTokenSource(token))
+	if err != nil {
+		if err = fmt.Errorf("ask %s about the person: %.200s", t.Issuer, err.Error()); !whole {
+			return Person{}, err
 		}
-		if sources = append(sources, nil); info.Subject != id.Subject || info.Claims(&sources[1]) != nil {
-			return none, fmt.Errorf("%w: the provider describes another person", ErrRefused)
-		}
+		p, refusal := personOf(t, id, sources)
+		p.Unchecked = err
+		return p, refusal
+	}
+	if sources = append(sources, nil); info.Subject != id.Subject || info.Claims(&sources[1]) != nil {
+		return Person{}, fmt.Errorf("%w: the provider describes another person", ErrRefused)
 	}
 	return personOf(t, id, sources)
 }
@@ -180,16 +213,26 @@ func personOf(t *signon.Table, id *oidc.IDToken, sources []json.RawMessage) (Per
 		}
 		return found
 	}
-	p := Person{Subject: t.Issuer + "\n" + id.Subject, Name: first(t.NameClaim).Str, Nonce: id.Nonce}
+	p := Person{Subject: id.Subject, Name: first(t.NameClaim).Str, Nonce: id.Nonce}
 	for _, group := range first(t.GroupsClaim).Array() {
 		p.Groups = append(p.Groups, group.String())
 	}
-	if verified := first("email_verified"); t.NameClaim == "email" && verified.Exists() && !verified.Bool() {
+	switch {
+	case t.NameClaim == "email" && slices.ContainsFunc(sources, func(claims json.RawMessage) bool { return doubtsAddress(claims, p.Name) }):
 		return p, fmt.Errorf("%w: the provider has not verified your e-mail address", ErrRefused)
-	} else if p.Name == "" {
+	case p.Name == "":
 		return p, fmt.Errorf("%w: the provider gave no %q, so check the table's name_claim and scopes", ErrRefused, t.NameClaim)
+	case p.Groups == nil && claim(sources[0], "_claim_names").Get(gjson.Escape(t.GroupsClaim)).Exists():
+		return p, fmt.Errorf("%w: the provider left your groups out, as it does if they are many; "+
+			"your operator can have it send only those of this application, or set groups_claim to \"roles\"", ErrRefused)
 	}
 	return p, nil
+}
+
+// doubtsAddress reports whether some claims say that an address is unverified, or that the verified one is another.
+func doubtsAddress(claims json.RawMessage, address string) bool {
+	verified, own := claim(claims, "email_verified"), claim(claims, "email")
+	return verified.Exists() && (!verified.Bool() || own.Exists() && !strings.EqualFold(own.Str, address))
 }
 
 // claim finds one by its whole name, which may be a URL, or else by a path with dots.

@@ -55,6 +55,19 @@ export async function resume(signal: AbortSignal, waiting: (error: unknown) => v
   }
 }
 
+/** Has the network end the tokens that this tab holds, if a sign-in gave them. It tries until a store has answered, and says whether it is still trying. */
+export async function endTokens(trying: (still: boolean) => void) {
+  const held = new Set([credentials.token, sessionStorage.getItem(key), signedOutElsewhere() ? null : localStorage.getItem(key)]);
+  let failed = false;
+  for (const token of held) {
+    while (token && (await call("/v1/sign-on/end", { token, body: "{}" }).then(() => false, mayPass))) {
+      if (!failed) trying((failed = true));
+      await new Promise((rested) => setTimeout(rested, 1000));
+    }
+  }
+  if (failed) trying(false);
+}
+
 export function forget() {
   // A tab that wakes late must not undo a sign-in that was kept since.
   if (!signedOutElsewhere()) localStorage.removeItem(key);
