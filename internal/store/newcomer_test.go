@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/testkit/memnet"
 	"example.org/entente/internal/tool/admin"
@@ -75,9 +76,11 @@ func TestANewcomerWaitsForTheRecordsBehindItsHubsSummary(t *testing.T) {
 		w.await(20*time.Second, hub.pictured(utility))
 		w.cut(utility, hub, memnet.Reset)
 
+		w.summaries = summarysync.Limits{}
 		gulf := w.newcomer("gulf", 1)
 		gulf.save(gulf.report("crew", 3, "road/a", "open"))
 		gulf.isNeverClear("road/a", time.Minute)
+		w.must(gulf.marks("road/a", true)())
 		w.cut(utility, hub, memnet.Whole)
 		gulf.catchesUpWith("road/a")
 	})
