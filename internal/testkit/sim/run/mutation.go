@@ -61,7 +61,7 @@ var mutations = map[string]mutation{
 	// A warning waits its turn in a long outbox.
 	"no-overtaking": {"TestAWarningLeavesALongOutboxFirst", "err = f.sendFirst(ctx, last, end)", "err = nil"},
 	// A log of a withheld kind is given to every member.
-	"no-withholding": {"TestAWithheldKindUnderFaults", "case r.Withholds(log.Origin, apart[n], reader):", "case false:"},
+	"no-withholding": {"TestAWithheldKindUnderFaults", "case r.withholdsAnySpelling(log.Origin, apart[n], reader):", "case false:"},
 	// A log from before a sharing rule is given whole.
 	"no-sifting": {"TestAWithheldKindUnderFaults", "if !slices.Contains(apart, kind) && r.Withholds(log.Origin, kind, reader) {", "if false && kind == reader {"},
 	// Wall clocks that gain on their counters are taken to have been slow.
