@@ -109,12 +109,12 @@ var columns = []column{
 	{"known_at", label, func(r *row) string { return r.known }},
 	{"partial", boolean, func(r *row) string { return strconv.FormatBool(r.Partial) }},
 	{"witness", foreign, func(r *row) string { return r.Witness }},
-	{"safety", label, (*row).safety},
+	{"safety", label, func(r *row) string { return Safety(r.Summary) }},
 }
 
-// safety says in one word what hazard, clear and the reasons against them do. It is text, and
+// Safety says in one word what hazard, clear and the reasons against them do. It is text, and
 // is never empty, since ArcGIS drops a column of booleans, and any that its first rows lack.
-func (r *row) safety() string {
+func Safety(r *answer.Summary) string {
 	switch {
 	case r.Hazard:
 		return "hazard"

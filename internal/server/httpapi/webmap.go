@@ -5,16 +5,16 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
+	"slices"
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/tabular"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/service/query"
+	"example.org/entente/internal/storage/picture"
 )
 
 // A web map keeps its token in its address, where every viewer can read it. So that token opens only this route, and this
@@ -44,72 +44,47 @@ func tokenInAddress(r *http.Request) string {
 }
 
 func (s *Server) webMap(ctx context.Context, out *stream, in *webMapQuery) error {
-	layer := mapLayer{w: out, sort: map[string]geometry.Sort{"lines": geometry.Lines, "areas": geometry.Areas}[in.Layer], terms: s.Board.State().Treaty()}
-	err := s.reader.Export(ctx, query.ExportRequest{Filter: query.Filter{Kind: in.Kind, BBox: in.BBox}, Shareable: true},
-		func(f answer.Freshness, _ []string) {
+	layer := mapLayer{sort: map[string]geometry.Sort{"lines": geometry.Lines, "areas": geometry.Areas}[in.Layer], unmet: picture.Items(in.Kind)}
+	err := s.reader.ShareableThings(ctx, query.Filter{Kind: in.Kind, BBox: in.BBox},
+		func(f answer.Freshness) {
 			fresh, _ := json.Marshal(f) // plain data always encodes
 			layer.pending = fmt.Appendf(nil, `{"type":"FeatureCollection","entente":%s,"features":[`, fresh)
 		},
-		func(page answer.Page) error { return layer.add(page.Facts) })
+		func(page answer.Page) error {
+			for i := range page.Facts {
+				layer.add(&page.Facts[i])
+			}
+			_, err := out.Write(layer.pending)
+			layer.pending = layer.pending[:0]
+			return err
+		})
 	if err != nil {
 		return err
 	}
-	layer.endThing()
-	_, err = out.Write(append(layer.pending, "\n]}\n"...))
+	// These rest only on what the layer shows, so a kind that is held only at home gives the same as one that is misspelt.
+	var warnings []string
+	for _, kind := range layer.unmet {
+		warnings = append(warnings, fmt.Sprintf("kind: no thing on this layer has the kind %.100q", kind))
+	}
+	if len(warnings) == 0 {
+		_, err = out.Write(append(layer.pending, "\n]}\n"...))
+		return err
+	}
+	said, _ := json.Marshal(warnings) // text always encodes
+	_, err = out.Write(fmt.Appendf(layer.pending, "\n],\"warnings\":%s}\n", said))
 	return err
 }
 
-// A mapLayer writes one feature for each thing, since an all-clear must not be drawn over a hazard. A thing's facts come together.
+// A mapLayer has one feature for each thing, since an all-clear must not be drawn over a hazard.
 type mapLayer struct {
-	w     io.Writer
 	sort  geometry.Sort // zero for points
-	terms *treaty.Treaty
+	unmet []string      // the kinds that were asked for, and that no feature has had
 
-	chosen  answer.Summary
-	name    string
 	pending []byte
 	gap     string
 }
 
-func (l *mapLayer) add(facts []answer.Summary) error {
-	for i := range facts {
-		f := &facts[i]
-		if f.Thing != l.chosen.Thing {
-			l.endThing()
-			l.chosen, l.name = *f, ""
-		} else if l.danger(f) > l.danger(&l.chosen) {
-			l.chosen = *f
-		}
-		if f.Attribute == "name" {
-			l.name = f.Value.Text
-		}
-	}
-	_, err := l.w.Write(l.pending)
-	l.pending = l.pending[:0]
-	return err
-}
-
-// danger orders a thing's facts. Whatever leaves room for a hazard comes above an all-clear.
-func (l *mapLayer) danger(f *answer.Summary) int {
-	rule := new(treaty.Rule)
-	if l.terms != nil {
-		rule = l.terms.Rule(record.KindOf(f.Thing), f.Attribute)
-	}
-	switch {
-	case f.Hazard:
-		return 4
-	case f.Clear:
-		return 2
-	case f.Rank > 0, f.Unlisted, rule.Graded() && (!rule.Numeric || f.Overdue || f.Partial || f.Status != "settled"):
-		return 3
-	case f.Attribute != "name":
-		return 1
-	}
-	return 0
-}
-
-func (l *mapLayer) endThing() {
-	f := &l.chosen
+func (l *mapLayer) add(f *answer.Summary) {
 	if f.Position == nil {
 		return
 	}
@@ -120,18 +95,14 @@ func (l *mapLayer) endThing() {
 			return
 		}
 	}
-	safety, value := "not clear", ""
-	if f.Hazard {
-		safety = "hazard"
-	} else if f.Clear {
-		safety = "clear"
-	}
+	l.unmet = slices.DeleteFunc(l.unmet, func(kind string) bool { return record.FoldName(kind) == record.FoldName(record.KindOf(f.Thing)) })
+	value := ""
 	if f.Value != (record.Value{}) {
 		value = f.Value.String()
 	}
 	// All are text, since ArcGIS drops a column that is boolean, or null in the first features.
 	feature, _ := json.Marshal(map[string]any{"type": "Feature", "geometry": place, "properties": map[string]string{ // its numbers are all finite
-		"thing": f.Thing, "name": cmp.Or(l.name, f.Thing), "safety": safety, "attribute": f.Attribute, "value": value, "status": f.Status, "authority": f.Authority, "network": f.Network,
+		"thing": f.Thing, "name": cmp.Or(f.Name, f.Thing), "safety": tabular.Safety(f), "attribute": f.Attribute, "value": value, "status": f.Status, "authority": f.Authority, "network": f.Network,
 	}})
 	l.pending, l.gap = fmt.Appendf(l.pending, "%s\n%s", l.gap, feature), ","
 }

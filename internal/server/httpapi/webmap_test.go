@@ -27,6 +27,10 @@ func TestAWebMapsTokenReadsOnlyShareableLayers(t *testing.T) {
 		{"road/1", "status", `"open"`, line}, {"road/1", "water_depth_cm", "90"},
 		{"road/2", "status", `"open"`, line}, {"road/2", "surface", `"gone"`},
 		{"zone/1", "status", `"closed"`, area}, {"road/3", "status", `"closed"`},
+		{"road/4", "status", `"open"`, point}, {"road/4", "event_status", `"active"`},
+		{"road/5", "status", `"open"`, point}, {"road/5", "water_depth_cm", "2"}, {"road/5", "water_depth_cm", "90", `null,"home_only":true`},
+		{"road/6", "water_depth_cm", "90", point}, {"road/6", "status", `"closed"`, `null,"home_only":true`},
+		{"road/Seven", "status", `"open"`, point}, {"road/seven", "water_depth_cm", "80"},
 		{"depot/secret", "status", `"closed"`, point + `,"home_only":true`},
 		{"zone/1", "name", `"secret"`, `null,"home_only":true`}, {"road/3", "name", `"Far Road"`, point + `,"home_only":true`},
 	} {
@@ -35,12 +39,13 @@ func TestAWebMapsTokenReadsOnlyShareableLayers(t *testing.T) {
 		}
 		rows = append(rows, fmt.Sprintf(`{"seq":%d,"thing":%q,"attribute":%q,"value":%s,"location":%s}`, i+1, r[0], r[1], r[2], r[3]))
 	}
-	if status, text := s.call(t, "POST /v1/observations", s.source(t, "secret-crew"), `{"boot":"b","observations":[`+strings.Join(rows, ",")+`]}`); status != http.StatusOK || strings.Contains(text, `"error"`) {
+	if status, text := s.call(t, "POST /v1/observations", s.source(t, "secret-crew"), `{"boot":"b","exact_names":true,"observations":[`+strings.Join(rows, ",")+`]}`); status != http.StatusOK || strings.Contains(text, `"error"`) {
 		t.Fatal(status, text)
 	}
 
 	for query, want := range map[string]map[string]string{
-		"":            {"Mill Bridge": "Point clear", "road/1": "Point hazard", "road/2": "Point not clear", "zone/1": "Point hazard"},
+		"": {"Mill Bridge": "Point clear", "road/1": "Point hazard", "road/2": "Point not clear", "zone/1": "Point hazard",
+			"road/4": "Point not clear", "road/5": "Point not clear", "road/6": "Point hazard", "road/Seven": "Point not clear"},
 		"layer=lines": {"road/1": "MultiLineString hazard", "road/2": "MultiLineString not clear"},
 		"layer=areas": {"zone/1": "MultiPolygon hazard"},
 		"kind=depot":  {},
@@ -61,6 +66,11 @@ func TestAWebMapsTokenReadsOnlyShareableLayers(t *testing.T) {
 			t.Errorf("%q gives %d: %s", query, status, text)
 		}
 	}
+	for kind, warns := range map[string]bool{"roads": true, "depot": true, "Road,bridge": false} {
+		if _, text := s.call(t, "GET /v1/map?token="+token+"&kind="+kind, "", ""); !json.Valid([]byte(text)) || strings.Contains(text, "no thing on this layer has the kind") != warns {
+			t.Errorf("the kind %s gives %s", kind, text)
+		}
+	}
 	headers := func(kind string) string {
 		resp, err := http.Get(s.url + "/v1/map?token=" + token + "&kind=" + kind)
 		must(t, err)
@@ -68,7 +78,7 @@ func TestAWebMapsTokenReadsOnlyShareableLayers(t *testing.T) {
 		resp.Header.Del("Date")
 		return fmt.Sprint(resp.Header)
 	}
-	if held, unheard := headers("depot"), headers("quarry"); held != unheard {
+	if held, unheard := headers("depot"), headers("wharf"); held != unheard {
 		t.Errorf("a kind that is held only at home gives %s, and one that is not held %s", held, unheard)
 	}
 

@@ -32,10 +32,18 @@ type ExportRequest struct {
 	Shareable  bool               // the file is known to be for another network
 	Stale      bool
 	KnownAt    time.Time // as in FactRequest
+
+	things bool
 }
 
 // ErrWhoseFile means that an export cannot be made without knowing who will read it.
 var ErrWhoseFile = errors.New("a file for your own crews needs them, so ask for home_only (--home-only); one for another network must lack them, so ask for shareable (--shareable)")
+
+// ShareableThings streams one fact for each thing, as Things chooses it, out of those that another network may have.
+// It is clear only if the thing is so here too. Unlike Export it gives no warning, since those speak of home-only reports.
+func (r *Reader) ShareableThings(ctx context.Context, f Filter, begin func(answer.Freshness), yield func(answer.Page) error) error {
+	return r.Export(ctx, ExportRequest{Filter: f, Shareable: true, things: true}, func(fresh answer.Freshness, _ []string) { begin(fresh) }, yield)
+}
 
 // Export streams facts in bounded memory, by partition and then by name, which is
 // far cheaper than paging through Facts. It calls begin once, before any yield,
@@ -56,7 +64,9 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 	}
 	parts := eachPartition(req.Partitions)
 	first := listAsk{Filter: filter, Limit: 2 * MaxLimit, Shapes: true, Shareable: !req.HomeOnly}
-	first.Filter.Shareable = first.Shareable
+	if first.Filter.Shareable = first.Shareable; req.things {
+		first.Kind, first.Names, first.Filter.SharedNames = listOfThings, true, true
+	}
 	if !req.KnownAt.IsZero() {
 		if first.Shareable {
 			first.Guards = r.store.Policy().Sharing

@@ -216,10 +216,7 @@ func (ask listAsk) partOf(page *topn.Set[*answer.Summary], end *position, total 
 // summary returns false for a row that is left out for resting on home-only reports.
 func (ask listAsk) summary(row picture.Row) (s answer.Summary, kept bool) {
 	if ask.Shareable && !row.Shared() {
-		var alike bool
-		// A file lacks no hazard that a partner may be told of. A case is another matter: it may not be one to them.
-		s, kept, alike = row.Shareable()
-		kept = kept && (alike || s.Hazard && ask.Filter.Shareable)
+		s, kept = row.ForOthers()
 	} else if s, kept = row.Summary(), true; ask.Shapes {
 		s.Geometry = row.Place().Shape
 	}

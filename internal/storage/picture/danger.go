@@ -35,8 +35,15 @@ func (v View) ThingsAfter(filter Filter, each func(Row)) iter.Seq[Row] {
 			}
 			each(Row{r})
 			thing, unsafe = r.key.Thing, unsafe || Row{r}.Unsafe()
-			rank := int(r.rank)
-			if n := attention((Row{r}).concernNow(), rank > 0); n < most || n == most && (rank < bestRank || rank == bestRank && !r.before(&best)) {
+			rank, concern := int(r.rank), Row{r}.concernNow()
+			if s.Shareable && !(Row{r}).Shared() { // what others may not see must not hide what they may
+				if theirs, listed := (Row{r}).ForOthers(); !listed {
+					continue
+				} else if theirs.Hazard {
+					concern = verdict.Hazardous
+				}
+			}
+			if n := attention(concern, rank > 0); n < most || n == most && (rank < bestRank || rank == bestRank && !r.before(&best)) {
 				continue
 			} else if ok := s.fact(r); ok || s.Chosen {
 				best, most, bestRank, passes = *r, n, rank, ok

@@ -53,6 +53,16 @@ func (r Row) Shareable() (s answer.Summary, passes, alike bool) {
 	return r.WithoutHomeOnly()
 }
 
+// ForOthers returns what another network's list has in the place of a row that is not Shared, if it has anything.
+// A file lacks no hazard that a partner may be told of. A case is another matter: it may not be one to them.
+func (r Row) ForOthers() (s answer.Summary, listed bool) {
+	s, passes, alike := r.Shareable()
+	if r.ofThing && s.Clear && !r.Clear() {
+		s.Qualify(answer.UnsafeThing)
+	}
+	return s, passes && (alike || s.Hazard && r.sieve.Shareable)
+}
+
 // WithoutHomeOnly returns the row as it would be without home-only reports, with its thing's shape.
 // It passes if there is such a row, and that passes the filter. It is alike unless
 // it would tell its reader something else: another status or value, or another need for a decision.
