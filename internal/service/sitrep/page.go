@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"html/template"
 	"io"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -15,6 +16,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 )
 
@@ -28,6 +30,48 @@ var page = template.Must(template.New("page").Funcs(template.FuncMap{
 // Time spells a time in the report's zone, which it names.
 func (r *Report) Time(t time.Time) string {
 	return t.In(cmp.Or(r.Zone, time.UTC)).Format("2 Jan 2006 15:04 MST")
+}
+
+// Headline spells a sum for its heading. It never gives the settled part as the whole.
+func (r *Report) Headline(t answer.Totals) string {
+	var rest []string
+	add := func(what string, tallies ...answer.Tally) {
+		var all answer.Tally
+		for _, one := range tallies {
+			all.Things, all.Sum, all.Unsummed = all.Things+one.Things, all.Sum+one.Sum, all.Unsummed+one.Unsummed
+		}
+		if all.Things > 0 {
+			rest = append(rest, all.SpellSum(humanize.Commaf(all.Sum))+" "+what)
+		}
+	}
+	add("contested", t.All.Contested)
+	add("overdue", t.All.Overdue)
+	for _, g := range t.Groups {
+		if r.Area != "" && g.Place == answer.PlaceUnplaced { // which All leaves out
+			add("with no place, which may be here", g.Settled, g.Contested, g.Overdue, g.Unknown)
+		}
+	}
+	settled := t.All.Settled
+	if unknown := t.All.Unknown.Things + settled.Unsummed; unknown > 0 {
+		rest = append(rest, "unknown at "+humanize.Comma(unknown))
+	}
+	lead := humanize.Commaf(settled.Sum)
+	if settled.Things == settled.Unsummed {
+		lead = "not known"
+	} else if len(rest) > 0 {
+		lead = "at least " + lead
+	}
+	if len(rest) == 0 {
+		return lead
+	}
+	return lead + " (" + strings.Join(rest, "; ") + ")"
+}
+
+// Withheld returns the kinds that a partner's import point leaves out, but for those that this network has itself declined.
+func (r *Report) Withheld(point answer.Import) []string {
+	return slices.DeleteFunc(slices.Clone(point.Partial), func(kind string) bool {
+		return slices.ContainsFunc(r.NotHeld, func(declined string) bool { return record.FoldName(declined) == record.FoldName(kind) })
+	})
 }
 
 // WriteHTML writes the report as a page that needs no other file, and has no script.

@@ -124,7 +124,7 @@ func (r *Report) readLists(ctx context.Context, reader *query.Reader) (err error
 		return err
 	}
 	r.note(r.Queue.Freshness, slices.ContainsFunc(r.Queue.Facts, func(e answer.QueueEntry) bool { return e.HomeOnly }))
-	list.Hazard, list.Once, list.Limit = true, true, cmp.Or(r.Limit, defaultHazards)
+	list.MayBeHazard, list.Once, list.Limit = true, true, cmp.Or(r.Limit, defaultHazards)
 	if r.Hazards, err = reader.Facts(ctx, list); err == nil && r.Hazards.Next != "" {
 		err = r.shareAmongKinds(ctx, reader, list)
 	}
