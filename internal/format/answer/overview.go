@@ -55,6 +55,7 @@ type Cell struct {
 type Tile struct {
 	Things   []Summary `json:"things" doc:"For each thing, the fact most in need of attention."`
 	Cells    []Cell    `json:"cells"`
+	Wide     []Summary `json:"wide,omitempty" doc:"With shapes, beside cells: the 500 widest lines and areas that show a hazard or are queued. Each is also counted in one cell, which may lie far from the rest of it."`
 	Total    int64     `json:"total" doc:"How many things the tile has."`
 	Unplaced int64     `json:"unplaced,omitempty" doc:"How many more pass the filter, are not known to be safe, and have no place, so that they may be in any tile. GET /v1/facts lists them."`
 	Freshness

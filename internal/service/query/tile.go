@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -10,6 +11,7 @@ import (
 	"github.com/paulmach/orb"
 	"github.com/paulmach/orb/maptile"
 
+	"example.org/entente/internal/base/topn"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/verdict"
@@ -25,6 +27,7 @@ const (
 	TileCells     = 1 << cellZoom // along each side
 
 	cellZoom = 5
+	mostWide = 500
 
 	tileDetail        = 2048 // steps along each side
 	mostOutlinePoints = 256  // so a tile's shapes come to 8 MiB at most
@@ -60,6 +63,9 @@ func (r *Reader) Tile(ctx context.Context, req TileRequest) (answer.Tile, error)
 		slices.SortFunc(tile.Things, func(a, b answer.Summary) int { return compareKeys(a.Key, b.Key) })
 		return tile, err
 	}
+	for _, w := range part.Wide {
+		tile.Wide = append(tile.Wide, w.Summary)
+	}
 	for _, c := range part.Cells {
 		n := c.ByStatus
 		things := float64(n[0]+n[1]+n[2]+n[3]) * microdegrees
@@ -82,9 +88,20 @@ type tileAsk struct {
 type tilePart struct {
 	Things   []answer.Summary // complete only while Total is at most MaxTileThings
 	Cells    []cell           // those that are not empty, in order
+	Wide     []wideThing      // the widest first
 	Total    int64
 	Unplaced int64
 	HomeOnly bool // some thing's fact or place is, or its kind is restricted
+}
+
+// A wideThing is a line or area that must be drawn even among cells, since a view may hold a part of it and not its cell.
+type wideThing struct {
+	Summary answer.Summary
+	Width   float64 // of its bound, across and down together
+}
+
+func widerFirst(a, b wideThing) int {
+	return cmp.Or(cmp.Compare(b.Width, a.Width), compareKeys(a.Summary.Key, b.Summary.Key))
 }
 
 // Positions are summed in whole numbers, so that a mean does not depend on which
@@ -105,7 +122,10 @@ type cell struct {
 type grid struct {
 	tilePart
 	cells [TileCells * TileCells]cell
+	wide  *topn.Set[wideThing]
 }
+
+func newGrid() *grid { return &grid{wide: topn.New(mostWide, widerFirst)} }
 
 func (g *grid) add(c cell) {
 	sum := &g.cells[c.At]
@@ -121,6 +141,7 @@ func (g *grid) part() tilePart {
 	if g.Total > MaxTileThings {
 		g.Things = nil
 	}
+	g.Wide = g.wide.Sorted()
 	g.Cells = slices.DeleteFunc(g.cells[:], func(c cell) bool { return c.ByStatus == [4]int64{} })
 	return g.tilePart
 }
@@ -174,7 +195,7 @@ func between(edges *[TileCells + 1]float64, v float64) int {
 
 var tileQuery = newSurvey("tile",
 	func(ask tileAsk, shards iter.Seq[store.Shard]) (tilePart, error) {
-		g, edges := new(grid), rulerOf(ask.Tile)
+		g, edges := newGrid(), rulerOf(ask.Tile)
 		bound := edges.bound()
 		box := ask.Filter.Box
 		ask.Filter.Box = geometry.Box{bound}
@@ -205,13 +226,24 @@ var tileQuery = newSurvey("tile",
 					} else if row.Partial() {
 						c.Partial = 1
 					}
-					if g.add(c); g.Total <= MaxTileThings {
-						s := row.Summary()
-						if label(&s); ask.Shapes {
-							s.Geometry = row.Place().Shape.Outline(bound, tileDetail, mostOutlinePoints)
-						}
-						s.Position, g.HomeOnly = new(p), g.HomeOnly || s.HomeOnly
+					w, isWide := wideThing{Summary: answer.Summary{Key: row.Key()}}, false
+					if ask.Shapes && (row.Hazard() || row.Rank() > 0) {
+						reach, least := row.Place().Reach(), g.wide.Bound()
+						w.Width = reach.Right() - reach.Left() + reach.Top() - reach.Bottom()
+						isWide = w.Width > 0 && (least == nil || widerFirst(w, *least) < 0)
+					}
+					if g.add(c); g.Total > MaxTileThings && !isWide {
+						continue
+					}
+					s := row.Summary()
+					if label(&s); ask.Shapes {
+						s.Geometry = row.Place().Shape.Outline(bound, tileDetail, mostOutlinePoints)
+					}
+					if s.Position, g.HomeOnly = new(p), g.HomeOnly || s.HomeOnly; g.Total <= MaxTileThings {
 						g.Things = append(g.Things, s)
+					}
+					if w.Summary = s; isWide {
+						g.wide.Add(w)
 					}
 				}
 			})
@@ -219,11 +251,14 @@ var tileQuery = newSurvey("tile",
 		return g.part(), nil
 	},
 	func(_ tileAsk, parts []tilePart) tilePart {
-		g := new(grid)
+		g := newGrid()
 		for _, part := range parts {
 			g.Unplaced, g.HomeOnly = g.Unplaced+part.Unplaced, g.HomeOnly || part.HomeOnly
 			for _, c := range part.Cells {
 				g.add(c)
+			}
+			for _, w := range part.Wide {
+				g.wide.Add(w)
 			}
 			if g.Total <= MaxTileThings {
 				g.Things = append(g.Things, part.Things...)

@@ -46,7 +46,7 @@ export const staleAfter = 120_000;
 export function isBehind(p: Partner, point: Import = p) {
   const asOf = point.picture_as_of;
   const vouched = point.summary && p.now !== null && point.picture_era === (p.era ?? p.picture_era);
-  if (p.link !== "up" || !asOf || ((p.merging || point.summary) && !vouched)) return true;
+  if ((p.link !== "up" && !p.relayed) || !asOf || ((p.merging || point.summary) && !vouched)) return true;
   const before = (at: string | null, slack = 0) => at !== null && Date.parse(asOf) + slack < Date.parse(at);
   return before(p.linked_at) || before(p.now, staleAfter);
 }

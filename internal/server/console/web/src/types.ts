@@ -79,7 +79,7 @@ export type Thing = Freshness & { thing: string; facts: Verdict[]; next?: string
 export type Page<T = Summary> = Freshness & { facts: T[]; total: number; next?: string; warnings?: string[] };
 export type History = Freshness & { observations: Report[]; total: number; notes: Record<string, string> };
 export type Cell = Record<Status, number> & { position: Point; hazards: number; overdue: number; partial?: number };
-export type Tile = Freshness & { things: Summary[]; cells: Cell[]; total: number; unplaced?: number };
+export type Tile = Freshness & { things: Summary[]; cells: Cell[]; wide?: Summary[]; total: number; unplaced?: number };
 export type Overview = Freshness & { observations: Record<string, number>; facts: number; contested: number; twins_unread?: boolean };
 export type Partner = Import & { now: string | null; age_at_least_seconds: number | null; backlog: number; urgent_backlog: number; to_come: number | null; eta_seconds: number | null; linked_at: string | null; merging: boolean; stalled?: "home" | "partner" | "backlog"; stalls: string[] };
 export type Links = { store: string; now: string | null; era?: string; partners: Record<string, Partner> };

@@ -1,5 +1,5 @@
 import { Map, prewarm, ScaleControl, setWorkerUrl, type GeoJSONSource, type MapMouseEvent } from "maplibre-gl";
-import type { FeatureCollection } from "geojson";
+import type { FeatureCollection, Geometry } from "geojson";
 import { messageOf } from "../api";
 import { count, listed, plural } from "../format";
 import { repeat } from "../live";
@@ -23,6 +23,9 @@ type Listener = {
 const cameraKey = "entente.camera";
 const markRadius = 8;
 const nothing: Contents = { things: [], cells: [], unplaced: 0, stale: false, imports: [] };
+
+/** Returns a shape's longitudes and latitudes, in turn. */
+const numbersOf = (shape: Geometry): number[] => (shape.type === "GeometryCollection" ? shape.geometries.flatMap(numbersOf) : shape.coordinates.flat(3));
 
 setWorkerUrl(new URL("console/map-worker.js", location.href).href);
 prewarm(); // the workers then outlive each map, and the store that served their code
@@ -205,7 +208,12 @@ export class Chart {
     this.contents = contents;
     this.draw();
     const inView = ({ position: p }: { position?: Point }) => p && p.lat >= south && p.lat <= north && (from <= to ? p.lon >= from && p.lon <= to : p.lon >= from || p.lon <= to);
-    const empty = contents.cells.length > 0 || contents.things.some(inView) ? "" : "Nothing in this view. Fit goes to what passes the filters.";
+    const mayReach = ({ geometry }: Summary) => {
+      const numbers = geometry ? numbersOf(geometry) : [];
+      const [lons, lats] = [numbers.filter((_, i) => i % 2 === 0), numbers.filter((_, i) => i % 2 === 1)];
+      return lats.some((l) => l >= south) && lats.some((l) => l <= north) && (from > to || (lons.some((l) => l >= from) && lons.some((l) => l <= to)));
+    };
+    const empty = contents.cells.length > 0 || contents.things.some((f) => inView(f) || mayReach(f)) ? "" : "Nothing in this view. Fit goes to what passes the filters.";
     const seeking = this.seeking;
     this.seeking = false;
     if (seeking && empty && !current().params.area) return this.fit();

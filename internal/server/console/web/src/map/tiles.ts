@@ -32,7 +32,9 @@ export function cover(area: Area, zoom: number) {
 
 export async function read(tiles: ReturnType<typeof cover>, filter: Record<string, string>, signal?: AbortSignal): Promise<Contents> {
   const parts = await Promise.all(tiles.map((tile) => call<Tile>("/v1/tile", { params: { ...filter, ...tile, stale: true }, signal })));
-  return { things: parts.flatMap((t) => t.things), cells: parts.flatMap((t) => t.cells), unplaced: Math.max(0, ...parts.map((t) => t.unplaced ?? 0)), stale: parts.some((t) => t.stale), imports: parts.map((t) => t.imports) };
+  // A wide thing is counted in a cell, so it has no mark of its own.
+  const things = parts.flatMap((t) => [...t.things, ...(t.wide ?? []).map((f) => ({ ...f, position: undefined }))]);
+  return { things, cells: parts.flatMap((t) => t.cells), unplaced: Math.max(0, ...parts.map((t) => t.unplaced ?? 0)), stale: parts.some((t) => t.stale), imports: parts.map((t) => t.imports) };
 }
 
 /** Finds where the things that pass a filter are, by closing in on the cells that hold them. */
