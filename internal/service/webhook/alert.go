@@ -10,6 +10,7 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/apitypes"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/query"
 )
 
@@ -17,7 +18,7 @@ import (
 
 // watch returns what a hook watches, or false for the queue.
 func (h hook) watch() (query.Watch, bool) {
-	w := query.Watch{Filter: query.Filter{Kind: h.Kind, Area: h.Area, Hazard: h.On == apitypes.OnHazard}, HomeOnly: h.HomeOnly}
+	w := query.Watch{Filter: query.Filter{Kind: h.Kind, Area: h.Area, MayBeHazard: h.On == apitypes.OnHazard}, HomeOnly: h.HomeOnly}
 	if h.On == apitypes.OnOverdue {
 		w.Overdue = "true"
 	}
@@ -65,7 +66,7 @@ func (s *Service) alert(ctx context.Context, h hook, n *news, head answer.Notice
 		defer cancel()
 		states, err := s.reader.StatesBefore(ctx, now.Label().Add(-time.Since(quiet)), keys, h.HomeOnly)
 		for _, f := range facts {
-			if was, known := states[f.Key]; err == nil && known && was.Hazard != f.Hazard {
+			if was, known := states[f.Key]; err == nil && known && (was.Hazard != f.Hazard || f.Unlisted && was.Value != f.Value) {
 				was.Value = shortened(was.Value)
 				earlier[f.CaseID()] = was
 			}
@@ -129,7 +130,8 @@ func withEarlier(a answer.Alert, earlier map[answer.CaseID]answer.State) *answer
 func textOfAlert(a *answer.Alert) string { return outlineOfAlert(a).text() }
 
 func outlineOfAlert(a *answer.Alert) outline {
-	counts, began, ended := "Entente, %s: hazards begun %d, ended %d, standing %d.", "Hazard: ", "Hazard ended: "
+	const hazardBegan, hazardEnded = "Hazard: ", "Hazard ended: "
+	counts, began, ended := "Entente, %s: hazards begun %d, ended %d, standing %d.", hazardBegan, hazardEnded
 	if a.On == apitypes.OnOverdue {
 		counts, began, ended = "Entente, %s: %d fell due, %d reported again, %d overdue.", "Overdue: ", "Reported again: "
 	}
@@ -137,8 +139,13 @@ func outlineOfAlert(a *answer.Alert) outline {
 	for i, list := range [][]answer.Summary{a.Began, a.Ended, a.Outside} {
 		for _, f := range list[:min(len(list), maxNamed)] {
 			lead := []string{began, ended, "Now outside your area: "}[i]
-			if f.InputCount == 0 {
+			switch {
+			case f.InputCount == 0:
 				lead = "No report is left under this id: "
+			case lead == hazardBegan && !f.Hazard:
+				lead = "Possible hazard: "
+			case lead == hazardEnded && (f.Rank > 0 || f.Value.Kind >= record.Withdrawn):
+				lead = "No longer shown as a hazard, and not known to be safe: "
 			}
 			lines = append(lines, line{lead, f, f.Rank > 0})
 		}

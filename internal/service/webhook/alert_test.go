@@ -63,3 +63,27 @@ func TestAHookTellsOfHazardsThatBeginAndEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestAHazardIsCalledEndedOnlyForAHarmlessValue(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 1, 1, "norvale")
+	d, crew := newDesk(t, 0), l.Reporter("norvale", "crew", "Roads")
+	d.On = "hazard"
+	crew.Say(status("bridge/1", "closed", false), status("bridge/2", "open", false), status("alert/1", "unsafe", false),
+		client.Observation{Thing: "road/1", Attribute: "starts", Value: client.Text("2027-01-02T03:10:07Z")})
+	must(t, l.Operator("norvale").SetWebhook(t.Context(), d.Webhook))
+	d.lastAlert(t, 2)
+
+	crew.Say(status("bridge/1", "collapsed", false), status("bridge/2", "collapsed", false))
+	if m := d.lastAlert(t, 3); len(m.Ended) != 0 || !strings.Contains(m.Text, "Possible hazard: bridge/2 status is collapsed") {
+		t.Errorf("when both bridges collapse: %+v", m)
+	}
+	crew.Say(status("alert/1", "expired", false))
+	if m := d.lastAlert(t, 2); len(m.Ended) != 1 || m.Ended[0].Thing != "alert/1" {
+		t.Errorf("when a public alert expires: %+v", m)
+	}
+	crew.Say(client.Observation{Thing: "bridge/1", Attribute: "status", Withdrawn: true})
+	if m := d.lastAlert(t, 1); strings.Contains(m.Text, "Hazard ended") || !strings.Contains(m.Text, "not known to be safe: bridge/1") {
+		t.Errorf("when a report is withdrawn: %+v", m)
+	}
+}

@@ -61,26 +61,42 @@ type details struct {
 }
 
 type namesAsk struct {
-	Things   []string
-	HomeOnly bool // such names are wanted too
+	Facts    []answer.Key
+	HomeOnly bool // such names and places are wanted too
 }
 
-var namesQuery = store.Query[namesAsk, map[string]string]{
+// A namedThing has its whole shape, which a message lacks, and which may reach into several areas.
+type namedThing struct {
+	Name  string
+	Place geometry.Place
+}
+
+var namesQuery = store.Query[namesAsk, map[string]namedThing]{
 	Name: "webhook/names",
-	Run: func(_ context.Context, shards []store.Shard, ask namesAsk) (map[string]string, error) {
-		names := map[string]string{}
+	Run: func(_ context.Context, shards []store.Shard, ask namesAsk) (map[string]namedThing, error) {
+		things := map[string]namedThing{}
 		for _, shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
-				for _, thing := range ask.Things {
-					if record.PartitionOf(thing) != shard.Partition {
+				for _, key := range ask.Facts {
+					if record.PartitionOf(key.Thing) != shard.Partition {
 						continue
-					} else if name := v.Names("")(thing); ask.HomeOnly || !name.HomeOnly {
-						names[thing] = name.Text
 					}
+					thing := things[key.Thing]
+					if name := v.Names("")(key.Thing); ask.HomeOnly || !name.HomeOnly {
+						thing.Name = name.Text
+					}
+					for row := range v.Facts(picture.Filter{Key: key}) {
+						if ask.HomeOnly || row.Shared() {
+							thing.Place = row.Place()
+						} else if s, passes, _ := row.Shareable(); passes {
+							thing.Place = s.Place()
+						}
+					}
+					things[key.Thing] = thing
 				}
 			})
 		}
-		return names, nil
+		return things, nil
 	},
 }
 
@@ -101,24 +117,22 @@ func (s *Service) lookUp(ctx context.Context, h hook, body any) details {
 	areas, _ := s.reader.Areas.Select(ctx, "", false)
 	var parts []record.Partition
 	for _, l := range o.lines {
-		ask.Things, parts = append(ask.Things, l.Thing), append(parts, record.PartitionOf(l.Thing))
-		if l.Position != nil && areas.Atlas != nil && d.areas[l.Thing] == nil {
-			for _, i := range areas.Atlas.Find(placeAt(l.Position), nil) {
-				d.areas[l.Thing] = append(d.areas[l.Thing], areas.Names[i])
+		ask.Facts, parts = append(ask.Facts, l.Key), append(parts, record.PartitionOf(l.Thing))
+	}
+	if slices.Sort(parts); parts == nil {
+		return d
+	}
+	found, _, _ := namesQuery.Ask(ctx, s.store, slices.Compact(parts), false, ask)
+	for _, some := range found {
+		for id, thing := range some {
+			if d.names[id] = thing.Name; areas.Atlas != nil {
+				for _, i := range areas.Atlas.Find(thing.Place, nil) {
+					d.areas[id] = append(d.areas[id], areas.Names[i])
+				}
 			}
 		}
 	}
-	if slices.Sort(parts); parts != nil {
-		found, _, _ := namesQuery.Ask(ctx, s.store, slices.Compact(parts), false, ask)
-		for _, some := range found {
-			maps.Copy(d.names, some)
-		}
-	}
 	return d
-}
-
-func placeAt(p *answer.Point) geometry.Place {
-	return geometry.PlaceOf(fmt.Sprintf(`{"type":"Point","coordinates":[%v,%v]}`, p.Lon, p.Lat))
 }
 
 func (d details) letterOf(body any) letter {

@@ -2,14 +2,19 @@ package webhook
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	netmail "net/mail"
+	"net/textproto"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"github.com/wneessen/go-mail"
@@ -17,7 +22,15 @@ import (
 	"example.org/entente/internal/platform/host"
 )
 
-const mailto = "mailto:"
+const (
+	mailto = "mailto:"
+	// mailTimeout is how long a server may take over a message that it has whole (RFC 5321, section 4.5.3.2.6). To give up sooner is to send it twice.
+	mailTimeout = 10 * time.Minute
+	// refusedHeader, in a Mailer's answer, says why a recipient has not got a message that others have.
+	refusedHeader = "Refused"
+)
+
+var waitsForAMailbox = []time.Duration{5 * time.Second, 15 * time.Second, 40 * time.Second}
 
 func (h hook) mails() bool { return strings.HasPrefix(h.URL, mailto) }
 
@@ -71,13 +84,85 @@ func (Mailer) RoundTrip(r *http.Request) (*http.Response, error) {
 	m.SetMessageIDWithValue(r.Header.Get(standardwebhooks.HeaderWebhookID) + "@entente.invalid")
 	m.SetGenHeader("Auto-Submitted", "auto-generated")
 	server, err := mail.NewClient(r.URL.Hostname(), optionsFor(r.URL)...)
+	var refused []error
 	if err == nil {
-		err = server.DialAndSendWithContext(r.Context(), m)
+		refused, err = deliver(r.Context(), server, m)
 	}
-	if err != nil && !m.IsDelivered() {
+	if err != nil {
 		return nil, fmt.Errorf("mail by %s: %w", r.URL.Host, err)
 	}
-	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody, Request: r}, nil
+	header := http.Header{}
+	for _, err := range refused {
+		header.Add(refusedHeader, err.Error())
+	}
+	return &http.Response{StatusCode: http.StatusOK, Header: header, Body: http.NoBody, Request: r}, nil
+}
+
+// deliver fails only if nobody has got the message, so that one closed mailbox does not stop the alerts of the others.
+// Those who are refused for now are tried for another minute.
+func deliver(ctx context.Context, server *mail.Client, m *mail.Msg) (refused []error, _ error) {
+	to, err := m.GetRecipients()
+	if err != nil {
+		return nil, err
+	}
+	refusals, err := sendTo(ctx, server, m, to)
+	if err != nil {
+		return nil, err
+	}
+	for _, wait := range waitsForAMailbox {
+		to = slices.DeleteFunc(to, func(address string) bool {
+			reply, is := errors.AsType[*textproto.Error](refusals[address])
+			return !is || reply.Code/100 != 4
+		})
+		if len(to) == 0 || !host.Sleep(ctx, wait) {
+			break
+		}
+		if again, err := sendTo(ctx, server, m, to); err == nil {
+			maps.DeleteFunc(refusals, func(address string, _ error) bool { return slices.Contains(to, address) && again[address] == nil })
+		}
+	}
+	for _, address := range slices.Sorted(maps.Keys(refusals)) {
+		refused = append(refused, refusals[address])
+	}
+	return refused, nil
+}
+
+// sendTo is one dialogue. The library's own gives a message up if any recipient is refused.
+func sendTo(ctx context.Context, server *mail.Client, m *mail.Msg, to []string) (refusals map[string]error, _ error) {
+	from, err := m.GetSender(false)
+	if err != nil {
+		return nil, err
+	}
+	c, err := server.DialToSMTPClientWithContext(ctx)
+	if err != nil {
+		return nil, err
+	}
+	hangUp := func() { _ = c.Text.Close() } // unlike c.Close, it does not wait for a reply that is being read
+	defer hangUp()
+	defer context.AfterFunc(ctx, hangUp)()
+	if err := c.Mail(from); err != nil {
+		return nil, err
+	}
+	refusals = map[string]error{}
+	for _, address := range to {
+		if err := cmp.Or(c.UpdateDeadline(postTimeout), c.Rcpt(address)); err != nil {
+			refusals[address] = fmt.Errorf("%s was refused: %w", address, err)
+		}
+	}
+	if len(refusals) == len(to) {
+		return nil, refusals[to[0]]
+	}
+	data, err := c.Data()
+	if err == nil {
+		_, err = m.WriteTo(data)
+	}
+	if err == nil {
+		err = cmp.Or(c.UpdateDeadline(mailTimeout), data.Close())
+	}
+	if err == nil && c.UpdateDeadline(postTimeout) == nil {
+		_ = c.Quit() // the message has been taken
+	}
+	return refusals, err
 }
 
 // optionsFor insists on TLS, but for a server on this machine.

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -38,6 +39,7 @@ type message struct {
 	changes   []change
 	looked    time.Time
 	delivered bool
+	refused   string // why some of its recipients have not got it
 }
 
 // compose returns the account's next message, to be sealed, or nil if the news has passed. There was none at the time quiet, unless that is zero.
@@ -139,6 +141,9 @@ func post(ctx context.Context, transport http.RoundTripper, h hook, m *message) 
 		Transport: transport, Timeout: postTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
+	if h.mails() { // each step of its dialogue has a limit
+		caller.Timeout = 0
+	}
 	resp, err := caller.Do(req)
 	if failed, ok := errors.AsType[*url.Error](err); ok {
 		return 0, failed.Err // the URL may hold a secret, and this is logged
@@ -150,6 +155,8 @@ func post(ctx context.Context, transport http.RoundTripper, h hook, m *message) 
 		return waitAskedIn(resp.Header, now), errTooLarge
 	} else if resp.StatusCode/100 != 2 {
 		return waitAskedIn(resp.Header, now), fmt.Errorf("the receiver answered %d %s", resp.StatusCode, http.StatusText(resp.StatusCode))
+	} else if h.mails() {
+		m.refused = strings.Join(resp.Header.Values(refusedHeader), "; ")
 	}
 	return 0, nil
 }

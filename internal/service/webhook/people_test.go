@@ -50,13 +50,16 @@ func TestPeopleAreToldOfHazardsAndOfSilence(t *testing.T) {
 	must(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
 	_, err := operator.LoadAreas(t.Context(), []byte(`{"type":"FeatureCollection","features":[{"type":"Feature","properties":{"name":"Kent"},
-		"geometry":{"type":"Polygon","coordinates":[[[9,59],[11,59],[11,61],[9,61],[9,59]]]}}]}`))
+		"geometry":{"type":"Polygon","coordinates":[[[9,59],[11,59],[11,61],[9,61],[9,59]]]}},{"type":"Feature","properties":{"name":"Sussex"},
+		"geometry":{"type":"Polygon","coordinates":[[[11,59],[20,59],[20,61],[11,61],[11,59]]]}}]}`))
 	must(t, err)
 	named := func(thing, name string, homeOnly bool) client.Observation {
 		return client.Observation{Thing: thing, Attribute: "name", Value: client.Text(name), HomeOnly: homeOnly, Location: []byte(`{"type":"Point","coordinates":[10,60]}`)}
 	}
 	crew := l.Reporter("norvale", "crew-7", "County Roads")
-	crew.Say(named("bridge/1", "St. Åse's Bridge <!channel> https://evil.example", false), status("bridge/1", "closed", false),
+	wide := status("zone/1", "flooded", false)
+	wide.Location = []byte(`{"type":"Polygon","coordinates":[[[10.9,60],[19,60],[19,60.5],[10.9,60]]]}`)
+	crew.Say(wide, named("bridge/1", "St. Åse's Bridge <!channel> https://evil.example", false), status("bridge/1", "closed", false),
 		named("bridge/2", "Secret name", true), status("bridge/2", "closed", false), status("bridge/secret", "closed", true))
 	for name, box := range inboxes {
 		hook := client.Webhook{Name: name, On: "hazard", EverySeconds: 3600, Console: "https://eoc.example/"}
@@ -77,7 +80,7 @@ func TestPeopleAreToldOfHazardsAndOfSilence(t *testing.T) {
 			})
 		}
 	}
-	hear("Hazard: St. Åse's Bridge", "in Kent", "reported by crew-7 of County Roads (norvale)", "https://eoc.example/#/why?attribute=status", "Hazard: bridge/2 status is closed")
+	hear("Hazard: St. Åse's Bridge", "in Kent ", "in Kent, Sussex", "reported by crew-7 of County Roads (norvale)", "https://eoc.example/#/why?attribute=status", "Hazard: bridge/2 status is closed")
 
 	l.Settle()
 	must(t, crew.Polled(t.Context(), client.Poll{Feed: "county", Every: 60}))

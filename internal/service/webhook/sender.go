@@ -40,6 +40,7 @@ type sender struct {
 	failures int
 	since    time.Time // of the first of them
 	trouble  string
+	refused  string // as of the last message that was delivered
 
 	// A notice has failed since then, for that reason.
 	unnoticed     time.Time
@@ -49,7 +50,7 @@ type sender struct {
 func (s *sender) status() apitypes.WebhookSender {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	status := apitypes.WebhookSender{Store: s.service.store.Identity.Node, Sent: s.sent, Error: s.trouble}
+	status := apitypes.WebhookSender{Store: s.service.store.Identity.Node, Sent: s.sent, Error: cmp.Or(s.trouble, s.refused)}
 	if s.failures > 0 {
 		status.FailingSeconds = int(time.Since(s.since)/time.Second) + 1
 	} else if s.noticeTrouble != "" {
@@ -131,6 +132,9 @@ func (s *sender) step(ctx context.Context) (wait time.Duration, err error) {
 			return min(retryAfter, maxBackoff), err
 		}
 		s.pending.delivered, s.halvings = true, max(0, s.halvings-1)
+		s.mu.Lock()
+		s.refused = s.pending.refused
+		s.mu.Unlock()
 		if err := s.catchUp(ctx); err != nil || s.pending == nil {
 			return 0, err
 		}

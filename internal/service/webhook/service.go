@@ -13,6 +13,7 @@ import (
 	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/alarm"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
@@ -27,6 +28,8 @@ const (
 	// askTimeout is how long a silent store keeps the next from taking its turn.
 	askTimeout = 3 * time.Second
 )
+
+var alarmFailing = alarm.Declare("webhook_failing", alarm.Page)
 
 // callSenders asks a store how each hook that it knows of is going, by id.
 const callSenders rpc.Method[struct{}, map[string]apitypes.WebhookSender] = "webhook/senders"
@@ -84,10 +87,26 @@ func (s *Service) statuses(key func(hook) string) map[string]apitypes.WebhookSen
 	return all
 }
 
+// isFailing reports whether a hook has delivered nothing for giveWay, or some recipient has not got its last message.
+func isFailing(s apitypes.WebhookSender) bool {
+	return s.Error != "" && (s.FailingSeconds == 0 || time.Duration(s.FailingSeconds)*time.Second > giveWay)
+}
+
+func (s *Service) failing() map[string]string {
+	raised := map[string]string{}
+	for name, sender := range s.Senders() {
+		if isFailing(sender) {
+			raised["webhook "+name] = fmt.Sprintf("The messages of the webhook %s are not reaching everybody: %.300s.", name, sender.Error)
+		}
+	}
+	return raised
+}
+
 // Run keeps a sender for each hook while this store is a candidate, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	s.store.Alarms.Watch(alarmFailing, s.failing)
 	var asked []string
 	for s.outside != nil && host.Sleep(ctx, lookEvery) {
 		var c catalogue

@@ -126,10 +126,15 @@ func (r Row) Reasons() verdict.Reasons { return r.reasons }
 func (r Row) Hazard() bool { return r.marks&showsHazard != 0 }
 
 // Unlisted reports whether the treaty gives the fact's attribute hazards, and does not list its value.
+// A time that fits its attribute needs no listing, and nor does the end of a public alert.
 func (r Row) Unlisted() bool { return isUnlisted(r.view.edition.policy, r.Key(), r.concern, r.value) }
 
 func isUnlisted(policy *verdict.Policy, key answer.Key, concern verdict.Concern, value record.Value) bool {
-	return concern == verdict.Unlisted && policy.Rule(key.Thing, key.Attribute).Sense(value) == treaty.Unlisted
+	if concern != verdict.Unlisted || record.EndsAlert(key.Thing, key.Attribute, value) {
+		return false
+	}
+	rule := policy.Rule(key.Thing, key.Attribute)
+	return rule.Sense(value) == treaty.Unlisted && (rule.Type != treaty.TypeTime || rule.Misfit(value) != nil)
 }
 
 // InputsDigest returns the number that an answer.Verdict's spells.
