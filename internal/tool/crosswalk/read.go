@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"example.org/entente/internal/format/tabular"
 	"example.org/entente/internal/model/record"
@@ -41,13 +42,16 @@ func Read(path string, l Layout) (rows []Row, _ error) {
 	thing, other, whole := table.Column{Name: thingColumn}, table.Column{Name: otherColumn}, table.Column{Name: wholeColumn}
 	shapes := []table.Shape{{thing, other, whole}, {thing, whole}, {thing, other}}
 	if len(l.Columns) == 2 {
+		if namesWholes(l.Columns[0]) {
+			l.Columns = []string{l.Columns[1], l.Columns[0]}
+		}
 		shapes = []table.Shape{{{Name: l.Columns[0]}, {Name: l.Columns[1]}}}
 	} else if l.Columns != nil {
 		return nil, errors.New("give the headers of two columns")
 	}
 	take := func(r *table.Row) error {
 		cells, last := r.Cells, len(r.Cells)-1
-		part := shapes[r.Shape][last].Name == wholeColumn && cells[last].Text != ""
+		part := namesWholes(shapes[r.Shape][last].Name) && cells[last].Text != ""
 		row := l.row(r.Number, cells[0], cmp.Or(cells[1], cells[last]))
 		if row.Part, row.Err = part, cmp.Or(r.Err, row.Err); part && last > 1 && cells[1].Text != "" {
 			row.Err = fmt.Errorf("it has an id under both %s and %s", otherColumn, wholeColumn)
@@ -75,7 +79,36 @@ func Read(path string, l Layout) (rows []Row, _ error) {
 	for i := 0; i < min(len(rows), mostHeaders) && l.isHeader(rows[i], rows[i+1:], i == 0); i++ {
 		rows[i].Header = true
 	}
+	markParts(rows, mostHeaders)
 	return rows, nil
+}
+
+// namesWholes reports whether a header is wholeColumn in some spelling, or ends in it, as "Is part of" does.
+func namesWholes(header string) bool {
+	letters := strings.Map(func(r rune) rune {
+		if !unicode.IsLetter(r) {
+			return -1
+		}
+		return r
+	}, record.Fold(header))
+	return !strings.Contains(header, "/") && strings.HasSuffix(letters, "partof")
+}
+
+// markParts takes the rows of a file of two columns. If one of its first rows heads a column as that of the wholes, the pairs below are parts.
+func markParts(rows []Row, mostHeaders int) {
+	for i := range rows[:min(len(rows), mostHeaders)] {
+		column := slices.IndexFunc(rows[i].cells[:], namesWholes)
+		if column < 0 {
+			continue
+		}
+		rows[i].Header = true
+		for k := i + 1; k < len(rows); k++ {
+			if rows[k].Part = true; column == 0 {
+				slices.Reverse(rows[k].Pair)
+			}
+		}
+		return
+	}
 }
 
 var digits = regexp.MustCompile(`\d+`)
