@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.org/entente/internal/model/record"
 )
@@ -12,22 +13,24 @@ const reasonIncompleteSummary = "incomplete-summary"
 
 // A Doubt is what a verdict does not know of, and what queues it: a twin, a link or, if it is on records alone, a summary.
 type Doubt struct {
-	Twin     Key    `json:"twin,omitzero"`    // that shows more danger
-	Summary  bool   `json:"summary,omitzero"` // a partner's summary has reports on the fact, or on the Twin
-	Link     string `json:"link,omitzero"`    // if it comes of a link, how: see LinkNotAgreed
-	Rank     int    `json:"rank"`
-	HomeOnly bool   `json:"home_only,omitzero"` // only twins that rest on home-only reports do
+	Twin     Key      `json:"twin,omitzero"`    // that shows more danger
+	Summary  bool     `json:"summary,omitzero"` // a partner's summary has reports on the fact, or on the Twin
+	Link     string   `json:"link,omitzero"`    // if it comes of a link, how: see LinkNotAgreed
+	Awaited  []string `json:"awaited,omitzero"` // the members whose reports suspend the link
+	Rank     int      `json:"rank"`
+	HomeOnly bool     `json:"home_only,omitzero"` // only twins that rest on home-only reports do
 }
 
 // The ways in which a link casts a doubt.
 const (
-	LinkNotAgreed = "not-agreed" // the Twin is a fact of an id that some network says is the same thing
-	LinkSplit     = "split"      // only a ruling on ids that are no longer judged as one makes the fact harmless
-	LinkByTreaty  = "by-treaty"  // the Twin is a fact of an id that a change of treaty or a revocation may have joined to others
-	LinkPart      = "part"       // the Twin is a fact of one of the thing's parts
-	LinkWhole     = "whole"      // or of a whole that it is a part of
-	LinkTooMany   = "too-many"   // the id leads to more than are followed
-	LinkUnread    = "unread"     // it leads to one that cannot be read
+	LinkNotAgreed  = "not-agreed"  // the Twin is a fact of an id that some network says is the same thing
+	LinkSplit      = "split"       // only a ruling on ids that are no longer judged as one makes the fact harmless
+	LinkByTreaty   = "by-treaty"   // the Twin is a fact of an id that a change of treaty or a revocation may have joined to others
+	LinkPart       = "part"        // the Twin is a fact of one of the thing's parts
+	LinkWhole      = "whole"       // or of a whole that it is a part of
+	LinkSharedPart = "shared-part" // or of another whole of one of its parts
+	LinkTooMany    = "too-many"    // the id leads to more than are followed
+	LinkUnread     = "unread"      // it leads to one that cannot be read
 )
 
 // Reason returns that for which the doubt queues a fact.
@@ -80,6 +83,8 @@ func (d Doubt) Explain(v *Verdict) {
 	case v.Hazard && d.Summary:
 	case d.Summary:
 		v.Sentence += " It is queued because a partner's summary has reports on it, whose records have not come."
+	case d.Link == LinkNotAgreed && len(d.Awaited) > 0:
+		v.Sentence += fmt.Sprintf(" It is queued because its link with %+.200q awaits the signature of %s, and there is more danger if they are one thing.", d.Twin.Thing, strings.Join(d.Awaited, " and "))
 	case d.Link == LinkNotAgreed:
 		v.Sentence += fmt.Sprintf(" It is queued because %+.200q may be the same thing, and there is more danger if it is.", d.Twin.Thing)
 	case d.Link == LinkSplit:
@@ -90,6 +95,8 @@ func (d Doubt) Explain(v *Verdict) {
 		v.Sentence += fmt.Sprintf(" It is queued because its part %+.200q shows more danger.", d.Twin.Thing)
 	case d.Link == LinkWhole:
 		v.Sentence += fmt.Sprintf(" It is queued because it is a part of %+.200q, which shows more danger.", d.Twin.Thing)
+	case d.Link == LinkSharedPart:
+		v.Sentence += fmt.Sprintf(" It is queued because it shares a part with %+.200q, which shows more danger.", d.Twin.Thing)
 	case d.Link == LinkTooMany:
 		v.Sentence += " It is queued because its links and spellings lead to too many ids to judge."
 	case d.Link == LinkUnread:

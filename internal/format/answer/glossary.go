@@ -59,6 +59,7 @@ var Words = Glossary{
 	Flags: map[string]string{
 		"twin":          "Another report has the same source, boot and number: the device may be cloned.",
 		"unanswered":    "It is not counted, yet can keep the fact in the queue until a ruling weighs it.",
+		"borrowed":      "It was made under a related id, whose warning this fact shows. Rule on it there.",
 		"backdated":     "It gave its time by an age or a date, so it may have been seen before a lower number.",
 		"renumbered":    "The device started its numbering again.",
 		"reads-later":   "Its witness replaced it, but by its times or its number it may be the later report.",

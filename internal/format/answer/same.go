@@ -5,12 +5,13 @@ const ReasonLink = "link"
 
 // A Pair is two ids, and what the networks say of them.
 type Pair struct {
-	Things [2]string `json:"things"`
-	State  string    `json:"state" doc:"agreed: they are judged as one. proposed, disputed or ambiguous: the link only warns. part: one is a part of the other. apart: they are two things."`
-	Same   []string  `json:"same,omitempty" doc:"The networks that say that they are one thing."`
-	Apart  []string  `json:"apart,omitempty" doc:"The networks that say that they are two."`
-	Part   []string  `json:"part,omitempty" doc:"The networks that say that the first is a part of the second."`
-	Whole  []string  `json:"whole,omitempty" doc:"The networks that say that the second is a part of the first."`
+	Things  [2]string `json:"things"`
+	State   string    `json:"state" doc:"agreed: they are judged as one. proposed, disputed or ambiguous: the link only warns. part: one is a part of the other. apart: they are two things."`
+	Same    []string  `json:"same,omitempty" doc:"The networks that say that they are one thing."`
+	Apart   []string  `json:"apart,omitempty" doc:"The networks that say that they are two."`
+	Part    []string  `json:"part,omitempty" doc:"The networks that say that the first is a part of the second."`
+	Whole   []string  `json:"whole,omitempty" doc:"The networks that say that the second is a part of the first."`
+	Awaited []string  `json:"awaited,omitempty" doc:"The members that have reports under either id, and suspend the link until they sign it."`
 }
 
 // Pairs is a page of them, in order of their first ids.

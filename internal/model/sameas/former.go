@@ -15,29 +15,100 @@ import (
 func (n *Node) Formerly(other string) (agreed, warns bool) {
 	signatures := 0
 	for _, s := range n.on(other) {
-		stands := s.Says&(Same|Lapsed) != 0
-		if warns = warns || stands; stands || s.Generation > 1 {
+		if warns = warns || s.Says&(Same|Lapsed) != 0; s.mayHaveSigned() {
 			signatures++
 		}
 	}
 	return signatures > 1 || signatures == 1 && n.WasAlone, warns
 }
 
+// MaxKin is the most ids that are followed from one by the links that may once have been agreed. With more, it is not clear.
+const MaxKin = 96
+
+// addFormer adds to the ids of a graph those under which a ruling on them may lie, and reports whether it has left any out. It takes
+// the nodes that are known of the graph's. Two links that the same networks signed make no chain, so an undone crosswalk leads nowhere.
+func addFormer(ids []string, known []*Node, node func(id string) *Node) (_ []string, cutShort bool) {
+	type way struct {
+		from  string
+		steps int
+	}
+	var ways []way // to each id that is added
+	for i := 0; i < len(ids); i++ {
+		var n *Node
+		var here way
+		if i < len(known) {
+			n = known[i]
+		} else if here = ways[i-len(known)]; here.steps == MaxIDs-1 {
+			continue
+		}
+		if n == nil {
+			n = node(ids[i])
+		}
+		for k := 0; n != nil && k < len(n.Statements); k++ {
+			s := &n.Statements[k]
+			if s.Says&(Part|Whole) != 0 || slices.Contains(ids, s.Other) {
+				continue
+			} else if agreed, _ := n.Formerly(s.Other); !agreed || here.steps > 0 && slices.Equal(n.onceSigners(here.from), n.onceSigners(s.Other)) {
+				continue
+			} else if len(ids) == MaxKin {
+				return ids, true
+			}
+			ids, ways = append(ids, s.Other), append(ways, way{ids[i], here.steps + 1})
+		}
+	}
+	return ids, false
+}
+
+// onceSigners returns, in order, the networks that may ever have signed the pair with another id.
+func (n *Node) onceSigners(other string) (networks []string) {
+	for _, s := range n.on(other) {
+		if s.mayHaveSigned() {
+			networks = append(networks, s.Network)
+		}
+	}
+	slices.Sort(networks)
+	return networks
+}
+
+func (s *Statement) mayHaveSigned() bool { return s.Says&(Same|Lapsed) != 0 || s.Generation > 1 }
+
 // Firm returns the part of an id's Joint that no change of treaty, and no revocation, can have joined to it.
 func (g *Graph) Firm(place int) Set { return g.firm.component(place) & g.Joint(place) }
 
 // Govern gives a node what follows from the treaties, and from the networks that have reports under its id.
-func (n *Node) Govern(policy *verdict.Policy, reporters []string) {
+// No signature is asked of one that has no level which may give it.
+func (n *Node) Govern(policy *verdict.Policy, kind string, reporters []string) {
 	n.NoPartners = policy.Treaty != nil && len(policy.Treaty.Members) == 1
 	n.Reporters, n.Departed, n.WasAlone, n.HadPartners = reporters, nil, n.NoPartners, false
 	for _, t := range policy.Earlier {
 		n.WasAlone, n.HadPartners = n.WasAlone || len(t.Members) == 1, n.HadPartners || len(t.Members) > 1
 	}
-	hasLeft := func(network string) bool { return policy.Treaty.Member(network) == nil }
-	if slices.ContainsFunc(reporters, hasLeft) {
-		n.Reporters = slices.DeleteFunc(slices.Clone(reporters), hasLeft)
-		n.Departed = slices.DeleteFunc(slices.Clone(reporters), func(network string) bool { return !hasLeft(network) })
+	cannotSign := func(network string) bool { return !maySign(policy.Treaty, kind, network) }
+	if slices.ContainsFunc(reporters, cannotSign) {
+		n.Reporters = slices.DeleteFunc(slices.Clone(reporters), cannotSign)
+		for _, network := range reporters {
+			if cannotSign(network) && !neverCouldSign(policy, kind, network) {
+				n.Departed = append(n.Departed, network)
+			}
+		}
 	}
+}
+
+func maySign(t *treaty.Treaty, kind, network string) bool {
+	least, anyone := LeastClass(t, kind)
+	m := t.Member(network)
+	return anyone && m != nil && slices.ContainsFunc(m.Levels, func(l treaty.Level) bool { return l.Class >= least })
+}
+
+// neverCouldSign reports whether some treaty has listed a network, and no earlier one has let it sign.
+func neverCouldSign(policy *verdict.Policy, kind, network string) bool {
+	listed := policy.Treaty.Member(network) != nil
+	for _, t := range policy.Earlier {
+		if listed = listed || t.Member(network) != nil; maySign(t, kind, network) {
+			return false
+		}
+	}
+	return listed
 }
 
 // Revived reports whether one treaty took from a teller the power to link things of a kind, which an earlier one gave.

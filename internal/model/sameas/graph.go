@@ -13,14 +13,15 @@ const MaxIDs = 16
 // A Node is what is known under one id.
 type Node struct {
 	Statements []Statement // in order of Other
-	Reporters  []string    // the members of the treaty that have reports under it
+	Reporters  []string    // the members that have reports under it, and a level that may sign
 	Twins      []string    // names that are spelt like it, or that lead to those
 	Unread     bool        // its partition could not be read, so it may have anything
 	Heavy      bool        // its reports are too large to be judged with those of another id
 	NoPartners bool        // the treaty has one member
+	Retells    bool        // it has a repeated warning or limit, whose original may be under another id
 
 	// The rest is of earlier treaties.
-	Departed              []string // the former members that have reports under it
+	Departed              []string // those that have reports under it, and could once sign
 	WasAlone, HadPartners bool     // some treaty has had one member, and an earlier one several
 	Revived               bool     // one of its statements may have lapsed, and count again
 }
@@ -52,22 +53,28 @@ func Reach(id string, judging bool, node func(id string) *Node) []string {
 
 // ReachIn is Reach, in the room of a list that is no longer needed.
 func ReachIn(room []string, id string, judging bool, node func(id string) *Node) []string {
-	ids, related := reach(room, id, judging, node)
+	ids, related, _ := reach(room, id, judging, node)
 	if related && judging {
 		return addRelatives(ids, node)
 	}
 	return ids
 }
 
-// KinIn is ReachIn, but fills up only by the pairs that may once have been links.
-func KinIn(room []string, id string, node func(id string) *Node) []string {
-	ids, _ := reach(room, id, true, node)
-	return ids
+// KinIn is ReachIn, but leaves out the relatives. It also reports whether it has left out an id that may once have been judged as one with this.
+func KinIn(room []string, id string, node func(id string) *Node) (ids []string, cutShort bool) {
+	ids, _, cutShort = reach(room, id, true, node)
+	return ids, cutShort
 }
 
-func reach(room []string, id string, former bool, node func(id string) *Node) (_ []string, related bool) {
+func reach(room []string, id string, former bool, node func(id string) *Node) (_ []string, related, cutShort bool) {
 	ids := append(room[:0], id)
 	var nodes [2 * MaxIDs]*Node
+	nodeAt := func(i int) *Node {
+		if nodes[i] == nil {
+			nodes[i] = node(ids[i])
+		}
+		return nodes[i]
+	}
 	follow := func(says Say, most int) {
 		add := func(other string) bool {
 			if len(ids) < most && !slices.Contains(ids, other) {
@@ -76,18 +83,16 @@ func reach(room []string, id string, former bool, node func(id string) *Node) (_
 			return len(ids) < most
 		}
 		for i := 0; i < len(ids) && len(ids) < most; i++ {
-			if nodes[i] == nil {
-				nodes[i] = node(ids[i])
-			}
-			nodes[i].eachNeighbour(says, add)
+			nodeAt(i).eachNeighbour(says, add)
 		}
 	}
 	if follow(Same|Lapsed, MaxIDs+1); former {
 		related = slices.ContainsFunc(nodes[:len(ids)], (*Node).HasRelatives)
+		ids, cutShort = addFormer(ids, nodes[:len(ids)], node)
 		follow(^(Part | Whole), len(nodes)) // first, since a road's segments could crowd them out
 		follow(^Say(0), len(nodes))
 	}
-	return ids, related
+	return ids, related, cutShort
 }
 
 func (n *Node) eachNeighbour(says Say, yield func(string) bool) {
@@ -144,6 +149,8 @@ type Graph struct {
 	joint     edges
 	firm      edges // see Firm
 	ambiguous edges // see splitAmbiguous
+
+	suspensions []Suspension
 }
 
 // edges has the neighbours of each place.
@@ -183,6 +190,7 @@ func (g *Graph) Reset(id string, node func(id string) *Node) {
 	}
 	g.agree()
 	g.agreeFirmly()
+	g.findSuspensions()
 }
 
 func (g *Graph) pairs(yield func(a, b int) bool) {

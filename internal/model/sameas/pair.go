@@ -30,6 +30,7 @@ type Pair struct {
 	State       State
 	Same, Apart []string // the networks that say so
 	Part, Whole []string // those that say that this id is a part of the other, and the reverse
+	Awaited     []string // those whose reports suspend the link until they sign it
 	// Listed means that a list of all pairs takes it from this id: the part or else the lesser, unless only the other has it.
 	Listed bool
 }
@@ -68,6 +69,8 @@ func (g *Graph) PairsIn(room []Pair, place int, node func(id string) *Node) []Pa
 			pair.State = PartOf
 		case says&(Apart|Part|Whole) != 0:
 			pair.State = Disputed
+		case g.Signed(place)&g.setOf(other) != 0:
+			pair.State, pair.Awaited = Proposed, g.awaited(place, g.setOf(other).First())
 		case g.ambiguous[place]&g.setOf(other) != 0:
 			pair.State = Ambiguous
 		default:

@@ -12,12 +12,15 @@ import (
 // MaxRelatives is the most ids that are followed down from a whole, or up from a part. With more, the id is not clear.
 const MaxRelatives = 256
 
-// A Relative is a thing that is a part of an id's, or a whole that the id is a part of, at any remove. Other parts of that whole are none.
+// A Relative is a thing that is a part of an id's, a whole that the id is a part of, or another whole of one of its parts, at any remove.
+// Other parts of those wholes are none.
 type Relative struct {
 	ID     string // the first of those that are judged as one
 	IsPart bool
-	// Linked means that the way to it passes no twin, and Sure that it passes no link that only warns either.
+	// Linked means that the way to it passes no twin, and Sure that it passes no link that only warns either, unless that is suspended.
 	Linked, Sure bool
+	// Through has the parts that it shares with the id, if it is neither a part nor a whole of that.
+	Through []string
 	// Counted means that totals count it in place of the id. Of things that are said to be parts of each other, that is only the last.
 	Counted bool
 }
@@ -51,13 +54,20 @@ func mayBe(id string, node func(id string) *Node) []string {
 func follow(id string, says Say, node func(id string) *Node, idsOf func(id string) []string) (ids []string, own int, tooMany bool) {
 	ids = idsOf(id)
 	own = len(ids)
+	ids, tooMany = followOn(ids, says, node, idsOf)
+	return ids, own, tooMany
+}
+
+// followOn adds to some ids those of each thing that statements of one kind lead to.
+func followOn(ids []string, says Say, node func(id string) *Node, idsOf func(id string) []string) (_ []string, tooMany bool) {
+	own := len(ids)
 	for i := 0; i < len(ids); i++ {
 		n := node(ids[i])
 		for k := 0; n != nil && k < len(n.Statements); k++ {
 			if s := &n.Statements[k]; s.Says&says == 0 || slices.Contains(ids, s.Other) {
 				continue
 			} else if len(ids)-own >= MaxRelatives {
-				return ids, own, true
+				return ids, true
 			}
 			for _, other := range idsOf(n.Statements[k].Other) {
 				if !slices.Contains(ids, other) {
@@ -66,25 +76,53 @@ func follow(id string, says Say, node func(id string) *Node, idsOf func(id strin
 			}
 		}
 	}
-	return ids, own, false
+	return ids, false
+}
+
+// A pedigree is the ids that lie down from one and up from it, each after its own, and those that lie up from the ones below.
+type pedigree struct {
+	down, up, across []string
+	own              int
+	tooMany          bool
+}
+
+func pedigreeOf(id string, node func(id string) *Node, idsOf func(id string) []string) (p pedigree) {
+	var tooMany [3]bool
+	p.down, p.own, tooMany[0] = follow(id, Whole, node, idsOf)
+	p.up, _, tooMany[1] = follow(id, Part, node, idsOf)
+	if both := slices.Concat(p.down, p.up[p.own:]); len(p.down) > p.own {
+		p.across, tooMany[2] = followOn(both, Part, node, idsOf)
+		p.across = p.across[len(both):]
+	}
+	p.tooMany = tooMany != [3]bool{}
+	return p
+}
+
+// Related returns the ids that may be one's own or a relative's, some more than once.
+func Related(id string, node func(id string) *Node) []string {
+	p := pedigreeOf(id, node, func(id string) []string { return mayBe(id, node) })
+	return slices.Concat(p.down, p.up[p.own:], p.across)
 }
 
 // addRelatives adds to what an id leads to all that is needed to judge each thing that may be its relative.
+// If one of those Retells, that includes its own relatives, which may have the original.
 func addRelatives(reach []string, node func(id string) *Node) []string {
 	has := make(map[string]bool, len(reach))
 	for _, id := range reach {
 		has[id] = true
 	}
-	var kin []string
-	for _, says := range [...]Say{Whole, Part} {
-		ids, _, _ := follow(reach[0], says, node, func(id string) []string { return mayBe(id, node) })
+	add := func(ids []string) {
 		for _, id := range ids {
-			kin = KinIn(kin, id, node)
-			for _, other := range kin {
-				if !has[other] {
-					has[other], reach = true, append(reach, other)
-				}
+			if !has[id] {
+				has[id], reach = true, append(reach, id)
 			}
+		}
+	}
+	var kin []string
+	for _, id := range Related(reach[0], node) {
+		kin, _ = KinIn(kin, id, node)
+		if add(kin); node(id) != nil && node(id).Retells {
+			add(Related(id, node))
 		}
 	}
 	return reach
@@ -114,32 +152,52 @@ func (all graphs) idsOf(id string, set func(g *Graph, place int) Set) (ids []str
 // FamilyOf returns that of an id. node must know the ids of its graph.
 func FamilyOf(id string, node func(id string) *Node) (f Family) {
 	all := graphs{map[string]*Graph{}, node}
-	first := all.idsOf(id, (*Graph).Joint)[0]
-	for _, says := range [...]Say{Whole, Part} {
-		possible, own, tooMany := follow(id, says, node, func(id string) []string { return mayBe(id, node) })
-		through := func(set func(*Graph, int) Set) []string {
-			ids, _, _ := follow(id, says, node, func(id string) []string {
-				if !slices.Contains(possible, id) {
-					return nil
-				}
-				return all.idsOf(id, set)
-			})
-			return ids
-		}
-		linked, sure := through((*Graph).Linked), through((*Graph).Joint)
-		f.TooMany = f.TooMany || tooMany
-		for i, other := range possible {
-			r := Relative{ID: other, IsPart: says == Whole, Sure: slices.Contains(sure, other)}
-			if joint := all.idsOf(other, (*Graph).Joint); joint == nil {
-				f.Unread = true
-			} else if joint[0] == other && other != first && (r.Sure || i >= own) {
-				r.Linked, r.Counted = r.Sure || slices.Contains(linked, other), r.IsPart && r.Sure
+	first, anyIDs := all.idsOf(id, (*Graph).Joint)[0], func(id string) []string { return mayBe(id, node) }
+	possible := pedigreeOf(id, node, anyIDs)
+	known := slices.Concat(possible.down, possible.up, possible.across)
+	through := func(set func(*Graph, int) Set) pedigree {
+		return pedigreeOf(id, node, func(id string) []string {
+			if !slices.Contains(known, id) {
+				return nil
+			}
+			return all.idsOf(id, set)
+		})
+	}
+	linked, signed, agreed := through((*Graph).Linked), through((*Graph).Signed), through((*Graph).Joint)
+	leads := func(other string) bool { // the ids that are judged as one with it
+		joint := all.idsOf(other, (*Graph).Joint)
+		f.Unread = f.Unread || joint == nil
+		return joint != nil && joint[0] == other && other != first
+	}
+	take := func(isPart bool, way func(*pedigree) []string) {
+		for i, other := range way(&possible) {
+			if isAgreed := slices.Contains(way(&agreed), other); leads(other) && (isAgreed || i >= possible.own) {
+				r := Relative{ID: other, IsPart: isPart, Sure: isAgreed || slices.Contains(way(&signed), other), Counted: isPart && isAgreed}
+				r.Linked = r.Sure || slices.Contains(way(&linked), other)
 				f.Relatives = append(f.Relatives, r)
 			}
 		}
 	}
+	take(true, func(p *pedigree) []string { return p.down })
+	parts := len(f.Relatives)
+	take(false, func(p *pedigree) []string { return p.up })
+	f.TooMany = possible.tooMany
+	across := len(f.Relatives)
+	for _, other := range possible.across {
+		if leads(other) {
+			f.Relatives = append(f.Relatives, Relative{ID: other, Linked: slices.Contains(linked.across, other)})
+		}
+	}
+	for i := 0; i < parts && across < len(f.Relatives); i++ {
+		wholes, _, _ := follow(f.Relatives[i].ID, Part, node, anyIDs)
+		for k := across; k < len(f.Relatives); k++ {
+			if r := &f.Relatives[k]; slices.Contains(wholes, r.ID) {
+				r.Through = append(r.Through, f.Relatives[i].ID)
+			}
+		}
+	}
 	for _, whole := range f.Relatives {
-		if !whole.IsPart && whole.Sure && whole.ID < first {
+		if !whole.IsPart && slices.Contains(agreed.up, whole.ID) && whole.ID < first {
 			if at := slices.IndexFunc(f.Relatives, func(r Relative) bool { return r.ID == whole.ID }); at >= 0 {
 				f.Relatives[at].Counted = false
 			}
@@ -148,12 +206,13 @@ func FamilyOf(id string, node func(id string) *Node) (f Family) {
 	return f
 }
 
-// A Coverage tells totals whether to count a part or a whole. Its attributes are folded.
+// A Coverage tells totals whether to count a part, a whole, or an id whose link is suspended. Its attributes are folded.
 type Coverage struct {
-	_        struct{} `cbor:",toarray"`
-	Own      []string // those on which it has a verdict of its own, and not only a relative's hazard
-	InParts  []string // those on which its parts have one
-	HomeOnly bool     // some of its parts' are
+	_         struct{} `cbor:",toarray"`
+	Own       []string // those on which it has a verdict of its own, and not only a relative's hazard
+	InParts   []string // those on which its parts have one, or an earlier id that a suspension keeps from it
+	HomeOnly  bool     // some of those are
+	Suspended bool     // so it is not settled
 }
 
 // Counts reports whether the thing is counted by a question about some attributes, or for none about all.

@@ -80,6 +80,7 @@ func (j *Judge) decideOthers(thing string) Verdict {
 	for _, i := range b.others {
 		b.otherClaims = append(b.otherClaims, j.claims[i])
 	}
+	b.judge.Plans = j.Plans
 	return b.judge.Decide(j.policy, thing, j.attribute, b.otherClaims, func(k int) record.ID { return j.idOf(int(b.others[k])) })
 }
 

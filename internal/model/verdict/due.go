@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
 
 	"example.org/entente/internal/model/record"
@@ -17,7 +18,7 @@ type deadline struct {
 type expiry struct{ *evaluation }
 
 // due is step 11. It reads only what a summary's row has of each entry, so rows and records give one time.
-func (h expiry) due(v *Verdict) timeline.Instant {
+func (h expiry) due(v *Verdict, plans []timeline.Instant) timeline.Instant {
 	if h.rule.Descriptive {
 		return timeline.Instant{}
 	}
@@ -41,10 +42,63 @@ func (h expiry) due(v *Verdict) timeline.Instant {
 	if last.ms != noEarliest && !h.shown.Sense.Warns() && slices.ContainsFunc(h.live, h.listsAnEnd) {
 		last = h.boundByLists(last, credible)
 	}
-	if last.ms == noEarliest || last.ms == noLatest {
+	if last.ms == noEarliest {
+		return timeline.Instant{}
+	} else if len(plans) > 0 && !h.shown.Sense.Warns() {
+		return h.boundByPlans(last, credible, plans)
+	}
+	return h.instant(last)
+}
+
+func (h expiry) instant(d deadline) timeline.Instant {
+	if d.ms == noLatest {
 		return timeline.Instant{}
 	}
-	return timeline.Instant{EraKey: h.eras.at(last.era).EraKey, MS: last.ms}
+	return timeline.Instant{EraKey: h.eras.at(d.era).EraKey, MS: d.ms}
+}
+
+// ends returns those that bound the due time of a value that is no warning, or would if the fact had one.
+func (h expiry) ends(v *Verdict) (ends []timeline.Instant) {
+	if h.rule.Descriptive || h.shown.Sense.Warns() {
+		return nil
+	}
+	anyCredible := false
+	for _, credible := range h.vouchers {
+		anyCredible = anyCredible || credible
+	}
+	add := func(end deadline) { ends = append(ends, h.instant(end)) }
+	h.eachVouchersEnd(anyCredible, v.Rule == Ruled, add)
+	h.eachListedEnd(anyCredible, add)
+	return ends
+}
+
+// boundByPlans brings a deadline forward to the first of some ends that related ids state, and that no entry which vouches is provably later than.
+func (h expiry) boundByPlans(last deadline, anyCredible bool, plans []timeline.Instant) timeline.Instant {
+	due, vouched := h.instant(last), h.eras.at(last.era).EraKey
+	order := func(x, y timeline.Instant) int {
+		return cmp.Or(cmp.Compare(x.MS+h.eras.zeroOf(x.EraKey), y.MS+h.eras.zeroOf(y.EraKey)), cmp.Compare(x.Network, y.Network), cmp.Compare(x.Era, y.Era))
+	}
+	for _, end := range plans {
+		binds := due.IsZero() || order(end, due) < 0
+		for i, credible := range h.vouchers {
+			if binds && credible == anyCredible && h.hasStart(i) {
+				made, related := h.eras.order.Floor(h.eras.at(h.notes[i].era).EraKey, h.madeFrom(i), end.EraKey)
+				binds = !related || made <= end.MS
+			}
+		}
+		if binds {
+			due = end
+		}
+	}
+	if ms, related := h.eras.order.Floor(due.EraKey, due.MS, vouched); !due.IsZero() && related && due.Network != vouched.Network {
+		return timeline.Instant{EraKey: vouched, MS: ms} // as carry does
+	}
+	return due
+}
+
+// hasStart reports whether an entry is known to have been made no earlier than madeFrom says.
+func (h expiry) hasStart(i int32) bool {
+	return h.notes[i].earliest != noEarliest || h.timing(i).Wait() == 0
 }
 
 // vouchers yields the entries that vouch for the value shown, and whether each is credible.
@@ -70,6 +124,18 @@ func (h expiry) vouchers(yield func(i int32, credible bool) bool) {
 
 // boundByEnds brings a deadline forward to each stated end that no provably later entry has renewed.
 func (h expiry) boundByEnds(last deadline, anyCredible, ruled bool) deadline {
+	h.eachVouchersEnd(anyCredible, ruled, func(end deadline) { last = h.earlier(last, end) })
+	return last
+}
+
+func (h expiry) earlier(x, y deadline) deadline {
+	if h.comesAfter(x, y) {
+		return y
+	}
+	return x
+}
+
+func (h expiry) eachVouchersEnd(anyCredible, ruled bool, visit func(deadline)) {
 	h.later.reset()
 	for i, credible := range h.vouchers {
 		if n := &h.notes[i]; credible == anyCredible {
@@ -81,25 +147,29 @@ func (h expiry) boundByEnds(last deadline, anyCredible, ruled bool) deadline {
 		end := deadline{h.statedEnd(i), n.era}
 		heard := credible == anyCredible || h.isCredible(h.inputs[i].Class, 100)
 		lapses := ruled && h.inputs[i].Role == RoleRuling // what it overrules may count again then
-		if heard && h.comesAfter(last, end) && (lapses || h.later.lead(&h.eras, &n.span) == 0) {
-			last = end
+		if heard && end.ms != noLatest && (lapses || h.later.lead(&h.eras, &n.span) == 0) {
+			visit(end)
 		}
 	}
-	return last
 }
 
 // boundByLists brings a deadline forward to each end that a list states. A list may know of what is to come,
 // such as a planned closure, so nothing that is seen before then answers that.
 func (h expiry) boundByLists(last deadline, anyCredible bool) deadline {
+	vouched := last.era
+	h.eachListedEnd(anyCredible, func(end deadline) { last = h.earlier(last, end) })
+	return h.carry(last, vouched)
+}
+
+func (h expiry) eachListedEnd(anyCredible bool, visit func(deadline)) {
 	h.later.reset()
 	for i, credible := range h.vouchers {
-		if n := &h.notes[i]; credible == anyCredible && (n.earliest != noEarliest || h.timing(i).Wait() == 0) {
-			h.later.add(n.era, h.madeFrom(i))
+		if credible == anyCredible && h.hasStart(i) {
+			h.later.add(h.notes[i].era, h.madeFrom(i))
 		}
 	}
-	vouched := last.era
 	for _, i := range h.live {
-		role, heard := h.inputs[i].Role, !anyCredible || h.isCredible(h.standings[i].class(), 100)
+		role, heard := h.inputs[i].Role, !anyCredible || h.isCredible(h.standings[i].class(), 100) || h.claims[i].Value.Kind == record.Withdrawn
 		if !heard || !h.listsAnEnd(i) || !role.Counted() && role != RoleSetAside && role != RoleWithdrawal && !h.notes[i].unseenEnd {
 			continue
 		}
@@ -110,11 +180,10 @@ func (h expiry) boundByLists(last deadline, anyCredible bool) deadline {
 				end = deadline{h.untilIn(i, era), era}
 			}
 		}
-		if h.comesAfter(last, end) && h.later.lead(&h.eras, &span{era: end.era, earliest: end.ms, latest: end.ms}) == 0 {
-			last = end
+		if h.later.lead(&h.eras, &span{era: end.era, earliest: end.ms, latest: end.ms}) == 0 {
+			visit(end)
 		}
 	}
-	return h.carry(last, vouched)
 }
 
 // carry returns a deadline in another network's era, if it can. Its own may since have ended in a gap.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/treaty"
 )
 
@@ -15,6 +16,8 @@ type Judge struct {
 	// SameID, if set, spares the ids of retries. It takes two claims of one session and
 	// sequence number, and may report that they have one id only if they do.
 	SameID func(i, k int) bool
+	// Plans are the Ends of the verdicts on related ids. They make an all-clear fall due, as its own do.
+	Plans []timeline.Instant
 
 	fact
 	now, then evaluation // under the treaty in force, and under an earlier one
@@ -72,6 +75,16 @@ func (j *Judge) Decide(p *Policy, thing, attribute string, claims []Claim, idOf 
 	return v
 }
 
+// Ends returns the stated ends that nothing answers in the verdict on a fact, whatever its own due time is.
+func (j *Judge) Ends(p *Policy, thing, attribute string, claims []Claim, idOf func(i int) record.ID) []timeline.Instant {
+	j.begin(p, thing, attribute, claims, idOf)
+	j.findEntries()
+	j.findLive()
+	ends := expiry{&j.now}.ends(new(j.decideLive()))
+	j.claims, j.idOf = nil, nil
+	return ends
+}
+
 // Eras returns the number of eras in which the claims of the last fact lay.
 func (j *Judge) Eras() int { return len(j.eras.here) }
 
@@ -104,7 +117,7 @@ func (j *Judge) findLive() {
 func (j *Judge) decideLive() Verdict {
 	v := Verdict{Inputs: j.inputs}
 	j.now.evaluate(&v)
-	v.Due = expiry{&j.now}.due(&v)
+	v.Due = expiry{&j.now}.due(&v, j.Plans)
 	if j.anySuspectLives() {
 		j.doubtSuspects()
 	}

@@ -30,6 +30,11 @@ const (
 	noWeek = math.MinInt32
 )
 
+// MayLapseFirst reports whether one copy of a report ends so long before another that it may lapse while no claim follows that one.
+func MayLapseFirst(first, again record.Stamp) bool {
+	return again.Era.LabelMS(again.Latest)-first.Era.LabelMS(first.Latest) > (weeksApart-2)*weekMS
+}
+
 // A Fate is what lapsing makes of a claim.
 type Fate uint8
 

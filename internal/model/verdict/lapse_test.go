@@ -159,6 +159,8 @@ func (s *longStory) retell(r *record.Record, share, series int) {
 			}
 		}
 		r.Extra = &record.Extra{Ruling: record.NewTimedRuling(weighed, 0)}
+	case d == 17 && s.seed%2 == 1:
+		r.Confidence = record.Doubt
 	case d == 18 && n > 0 && s.records[n-1].Teller.Network == r.Teller.Network && s.records[n-1].Stamp.Era == r.Stamp.Era:
 		latest := min(r.Stamp.Latest, s.records[n-1].Stamp.Latest+ticksPerDay)
 		*r = s.records[n-1]

@@ -101,6 +101,22 @@ func (p *Policy) VersionToState(thing, network, level string) int {
 	return when(neededMore || p.ignored(p.Earlier, kind, network, level, 0, true), p.terms.Version)
 }
 
+// VersionForValue is VersionToState for a ruling of some value. It must state the version if only an earlier treaty took that for a hazard.
+func (p *Policy) VersionForValue(thing, attribute string, value record.Value) int {
+	_, was := p.lastHazard(record.KindOf(thing), attribute, value)
+	return when(was && p.Rule(thing, attribute).Sense(value) != treaty.Hazard, p.terms.Version)
+}
+
+// lastHazard returns the highest version of the earlier treaties that took a value for a hazard, if any did.
+func (p *Policy) lastHazard(kind, attribute string, value record.Value) (version int, was bool) {
+	for _, t := range p.Earlier {
+		if t.Rule(kind, attribute).Sense(value) == treaty.Hazard {
+			version, was = max(version, t.Version), true
+		}
+	}
+	return version, was
+}
+
 func (m mandates) sufficeUnder(t *treaty.Treaty, rulings []int32) bool {
 	if of := t.Mandate(m.kind); of != nil && of.Together {
 		return !slices.ContainsFunc(of.By, func(network string) bool { return !m.ruleFor(t, network, rulings) })

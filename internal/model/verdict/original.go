@@ -72,6 +72,7 @@ type holding struct {
 // A search is the scratch space for finding originals.
 type search struct {
 	place     uint8 // of the id whose repeats are in hand
+	anyPlace  bool  // a withdrawal under another id makes an echo too
 	repeats   []int32
 	originals []original // of those
 	sought    []sought   // each of them once, in order
@@ -125,6 +126,25 @@ func (j *Judge) originalOf(i int32) (o original, sought bool) {
 	o, ok := parseOriginal(j.claims[i].Ref)
 	own := j.nameOf(i)
 	return o, ok && (j.claims[i].Marks != 0 || o.boot != own.boot || o.Seq != own.Seq)
+}
+
+// Strays returns, in order, the repeats under the first of a thing's ids that could queue it for lack of their
+// originals, and those there that are no inputs. Here an original's withdrawal counts under any id.
+func (j *Judge) Strays(p *Policy, thing, attribute string, claims []Claim, idOf func(i int) record.ID) (strays, spent []int) {
+	j.begin(p, thing, attribute, claims, idOf)
+	j.search.anyPlace = true
+	j.findEntries()
+	for i := range claims {
+		switch e := &j.entries[i]; {
+		case claims[i].Lineage != Repeat || claims[i].Place() != 0:
+		case !j.inputs[i].Role.IsInput():
+			spent = append(spent, i)
+		case e.kind == repeat && !e.echo:
+			strays = append(strays, i)
+		}
+	}
+	j.claims, j.idOf, j.search.anyPlace = nil, nil, false
+	return strays, spent
 }
 
 // findOriginals marks as echoes the repeats that their originals account for, here or by a row's word.
@@ -206,7 +226,7 @@ func (j *Judge) holds(originals []original) []holding {
 // noteHeld enters a claim at the originals that have its name, and at the last of its witness that has a lower number.
 func (j *Judge) noteHeld(i int32, key uint32) {
 	s, c, name := &j.search, &j.claims[i], j.nameOf(i)
-	if c.Value.Kind == record.Withdrawn && c.Place() != s.place {
+	if c.Value.Kind == record.Withdrawn && c.Place() != s.place && !s.anyPlace {
 		return
 	}
 	enter := func(x *sought) {

@@ -15,7 +15,7 @@ type Source struct{ Network, Name string }
 
 // RuleVersion numbers the rule of internal/model/verdict/README.md. It is part of every policy's
 // version, so verdicts and summaries that were stored under another rule are made again.
-const RuleVersion = 7
+const RuleVersion = 8
 
 // A Basis is everything besides claims that a verdict depends on.
 type Basis struct {

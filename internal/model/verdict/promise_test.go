@@ -470,7 +470,7 @@ func TestANewTreatyOpensNothingInSilence(t *testing.T) {
 				then := *w
 				then.policy = w.with(func(b *verdict.Basis) { b.Treaty, b.Earlier = terms, b.Earlier[:n] })
 				if then.sense(x) == treaty.Hazard && then.unanswered(then.decide(records), x, records) {
-					return true, v.Hazard || v.Rank > 0 || then.rule().Sense(v.Value) == treaty.Hazard
+					return true, v.Hazard || v.Rank > 0
 				}
 			}
 		}

@@ -154,10 +154,10 @@ func (h *evaluation) mayBeStale(hazard bool) bool {
 	return doubt >= rest || vague && (100*rest < int64(h.rule.Margin)*doubt || !hazard && rest < clearMargin*h.scale.where(h.ballots, (*ballot).isHazard))
 }
 
-// heed queues the fact for what an evaluation under an earlier treaty left unanswered,
-// unless it shows a hazard by either treaty.
+// heed queues the fact for what an evaluation under an earlier treaty left unanswered, or took for a hazard,
+// unless it shows one now.
 func (h *evaluation) heed(then *evaluation, v *Verdict) {
-	quiet := h.shown.Sense != treaty.Hazard && then.rule.Sense(h.shown.Value) != treaty.Hazard
+	quiet := h.shown.Sense != treaty.Hazard
 	take := func(i int32, troubles bool) {
 		n := &h.notes[i]
 		if n.holds || n.reason&(ReasonRevoked|ReasonOverdrawn) != 0 {
@@ -167,7 +167,7 @@ func (h *evaluation) heed(then *evaluation, v *Verdict) {
 			h.reasons, h.danger = h.reasons|ReasonEarlierTreaty, true
 		}
 	}
-	if quiet && h.showsNoHazard(v) && then.shown.Sense == treaty.Hazard {
+	if quiet && then.shown.Sense == treaty.Hazard && (h.showsNoHazard(v) || v.Rule == Ruled && mayBeRuledAsHazard(h)) {
 		h.reasons, h.danger = h.reasons|ReasonEarlierTreaty, true
 	}
 	for _, i := range then.doubts {
@@ -193,6 +193,15 @@ func (h *evaluation) heed(then *evaluation, v *Verdict) {
 // showsNoHazard reports whether reports alone have given the fact a value that is no hazard.
 func (h *evaluation) showsNoHazard(v *Verdict) bool {
 	return v.Rule != Ruled && h.shown.Sense != treaty.Hazard && h.shown.Sense != treaty.NoValue
+}
+
+// mayBeRuledAsHazard reports whether the rulings that settle the fact may all have been made while a treaty took their value for a hazard.
+func mayBeRuledAsHazard(h *evaluation) bool {
+	last, was := h.policy.lastHazard(h.kind, h.attribute, h.shown.Value)
+	return was && !slices.ContainsFunc(h.rulings, func(i int32) bool {
+		stated := record.MadeUnder(h.claims[i].Ref)
+		return h.inputs[i].Role == RoleRuling && (stated > last || stated == h.terms.Version)
+	})
 }
 
 // heedRestored queues the fact if it would show a hazard, or a graver one, but for the revocation of sources that are not credible.

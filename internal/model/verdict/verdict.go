@@ -28,6 +28,21 @@ type Verdict struct {
 	Inputs []Input
 }
 
+// KeepQueued gives a verdict the place in the queue that another has, but for ReasonWithheld.
+func (v *Verdict) KeepQueued(other *Verdict) {
+	reasons := other.Reasons &^ ReasonWithheld
+	if reasons == 0 {
+		return
+	}
+	if other.Status == Contested && v.Status != Contested {
+		v.Status, v.Rule = other.Status, other.Rule
+	}
+	v.Reasons, v.Rank = v.Reasons|reasons, max(v.Rank, other.Rank)
+	if v.Concern == SafeReading || v.Concern == AllClear {
+		v.Concern = Unlisted
+	}
+}
+
 // A Status says how far a verdict's value can be relied on.
 type Status uint8
 
@@ -101,11 +116,12 @@ const (
 	ReadsLater                     // a higher sequence number replaced it, though the device's clock says that it is the later
 	ArrivedLater                   // a higher sequence number replaced it, though it came last and nothing shows it to be older
 	Unanswered                     // it is not counted, yet can queue the fact until a ruling names it
+	Borrowed                       // it was made under a related id, whose hazard the fact shows; Decide never gives it
 )
 
 // Names returns the flags as the API spells them.
 func (f Flags) Names() []string {
-	return namesOf(uint16(f), "twin", "renumbered", "reads-later", "arrived-later", "unanswered")
+	return namesOf(uint16(f), "twin", "renumbered", "reads-later", "arrived-later", "unanswered", "borrowed")
 }
 
 func namesOf(bits uint16, all ...string) (names []string) {

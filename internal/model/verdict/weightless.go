@@ -77,7 +77,7 @@ func (s *stairs) add(x record.Stamp) {
 }
 
 // endDoubts ends each doubt that is of no feed, if its witness has reported since. It reads superseded reports too, which
-// changes nothing: whatever supersedes a report ends all that it does.
+// changes nothing: whatever supersedes a report ends all that it does. It reads none that has lapsed, which a store may have dropped.
 func (j *Judge) endDoubts() {
 	var list []int32
 	for _, i := range j.odd {
@@ -86,7 +86,7 @@ func (j *Judge) endDoubts() {
 		}
 	}
 	for i := 0; i < len(j.claims) && list != nil; i++ {
-		if c := &j.claims[i]; c.Lineage == FirstHand && c.Marks == 0 && j.now.standings[i]&isLister == 0 {
+		if c := &j.claims[i]; c.Lineage == FirstHand && c.Marks == 0 && !j.entries[i].lapsed && j.now.standings[i]&isLister == 0 {
 			list = append(list, int32(i))
 		}
 	}

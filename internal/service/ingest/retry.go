@@ -47,9 +47,9 @@ func stampOfCopy(policy *verdict.Policy, rec *record.Record, held record.Stamp) 
 	switch said := rule.Read(rec.Value); {
 	case record.IsDoubt(rec.Confidence), rec.AsTold().ObservedAt != record.NoReading, !stamp.Follows(held):
 		return held
-	case said.Sense.Warns():
+	case said.Sense.Warns() && !verdict.MayLapseFirst(held, stamp):
 		return stamp // the rule times it as both, and an earlier release would not hear it under a wider one
-	case rule.Restricts(&said):
+	case said.Sense.Warns(), rule.Restricts(&said):
 		return stamp.Unbound(record.UnknownWait) // true of both, so it is heard, and neither answers a hazard nor renews a fact
 	}
 	return held

@@ -67,7 +67,7 @@ func (ask *pairsAsk) newPage() *topn.Set[answer.Pair] {
 }
 
 func pairOf(thing string, p sameas.Pair) answer.Pair {
-	return answer.Pair{Things: [2]string{thing, p.Other}, State: p.State.String(), Same: p.Same, Apart: p.Apart, Part: p.Part, Whole: p.Whole}
+	return answer.Pair{Things: [2]string{thing, p.Other}, State: p.State.String(), Same: p.Same, Apart: p.Apart, Part: p.Part, Whole: p.Whole, Awaited: p.Awaited}
 }
 
 type pairsPart struct {

@@ -12,6 +12,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sameas"
 	"example.org/entente/internal/model/totals"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/rpc"
@@ -217,9 +218,9 @@ func (ask *totalsAsk) placesOf(place geometry.Place, room []int) []int {
 	}
 }
 
-func (ask *totalsAsk) classOf(row picture.Row) totals.Class {
+func (ask *totalsAsk) classOf(row picture.Row, coverage *sameas.Coverage) totals.Class {
 	switch {
-	case row.Rank() > 0:
+	case row.Rank() > 0 || coverage != nil && coverage.Suspended:
 		return totals.Contested
 	case row.Status() != verdict.Settled || row.MayLackReports():
 		return totals.Unknown
@@ -267,7 +268,7 @@ func (ask *totalsAsk) count(v picture.View, policy *verdict.Policy, part *totals
 			thing.Begin(key.Thing)
 			place, homeOnly = row.Place(), false
 		}
-		if thing.Add(totals.Fact{Attribute: key.Attribute, Value: value, Hazard: row.Hazard(), Class: ask.classOf(row)}) {
+		if thing.Add(totals.Fact{Attribute: key.Attribute, Value: value, Hazard: row.Hazard(), Class: ask.classOf(row, coverage)}) {
 			homeOnly = homeOnly || !row.Shared()
 		}
 	}

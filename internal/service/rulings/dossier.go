@@ -46,7 +46,7 @@ func (s *Service) dossier(ctx context.Context, d *apitypes.Decision, author Auth
 	if f.value = f.rule.Read(record.Value{Kind: record.Withdrawn}); d.Value != nil {
 		f.value = f.rule.Read(*d.Value)
 	}
-	f.treaty = policy.VersionToState(d.Thing, f.network, author.Level)
+	f.treaty = max(policy.VersionToState(d.Thing, f.network, author.Level), policy.VersionForValue(d.Thing, d.Attribute, f.value.Value))
 	f.lossMark = s.Store.Board.State().LossMark()
 	f.urgent = s.isUrgent(d.Thing)
 	for req := (query.FactRequest{Thing: d.Thing, Attribute: d.Attribute, Limit: query.MaxLimit, Alone: true}); ; {
@@ -57,7 +57,7 @@ func (s *Service) dossier(ctx context.Context, d *apitypes.Decision, author Auth
 		f.changed = f.changed || d.Seen != "" && digestIn(d.Seen) != fact.InputsDigest
 		f.onSummary, f.imports, f.sameAs = f.onSummary || fact.OnSummary(), fact.Imports, fact.SameAs
 		for _, in := range fact.Inputs {
-			if in.Ruling != nil && in.Network == f.network && in.Source == author.Name && in.Witness == "" {
+			if in.Ruling != nil && in.Network == f.network && in.Source == author.Name && in.Witness == "" && !isBorrowed(&in) {
 				f.own = append(f.own, in)
 			} else {
 				f.others = append(f.others, in)
@@ -141,6 +141,9 @@ func (f *dossier) checkValue() error {
 func (f *dossier) isSecret(in answer.Input) bool {
 	return in.HomeOnly && in.Source != f.author.Name && !f.author.MayRead
 }
+
+// isBorrowed reports whether an input is of a related id, on which the decision is not made.
+func isBorrowed(in *answer.Input) bool { return slices.Contains(in.Flags, verdict.Borrowed.Names()[0]) }
 
 // stands reports whether an input is a ruling that has not ended.
 func stands(in *answer.Input) bool {

@@ -66,6 +66,11 @@ type sharedRow struct {
 	hash        uint64
 }
 
+// totals returns what the row adds to those that networks compare.
+func (s *sharedRow) totals() Totals {
+	return (&outcome{hash: s.hash, marks: mark(s.Summary != nil && s.Summary.Rank > 0, countsAsQueued)}).totals()
+}
+
 // A drafter makes Amendments, in room of its own.
 type drafter struct {
 	workspace  *workspace
@@ -166,7 +171,9 @@ func (g *Group) othersLeaveRoom() (unsafe, atHome bool) {
 	}
 	for _, r := range g.relatives() {
 		for _, f := range r.facts {
-			unsafe, atHome = unsafe || f.unsafe, atHome || f.unsafe && f.HomeOnly
+			if f.unsafe && !f.stopped {
+				unsafe, atHome = true, atHome || f.HomeOnly
+			}
 		}
 	}
 	return unsafe, atHome
@@ -176,6 +183,9 @@ func (g *Group) othersLeaveRoom() (unsafe, atHome bool) {
 func (g *Group) everAttributes(attributes, reach []string) []string {
 	if len(g.members[g.place].Links) == 0 {
 		return g.Attributes()
+	}
+	if g.mayHideHazard(statusAttribute) {
+		attributes = append(attributes, statusAttribute)
 	}
 	for _, id := range reach {
 		for _, e := range g.all.byID[id].Facts {
@@ -188,8 +198,10 @@ func (g *Group) everAttributes(attributes, reach []string) []string {
 
 func (d *drafter) addRow(a *Amendment, notes *memo, g, abroad *Group, attribute string) {
 	b := d.workspace
-	if !g.pool(b, g.joint, attribute) {
-		a.rows = append(a.rows, amendedRow{attribute: attribute, outcome: goneRow.outcome})
+	if !g.poolShown(b, attribute) {
+		if a.rows = append(a.rows, amendedRow{attribute: attribute, outcome: goneRow.outcome}); abroad != nil {
+			a.totals = a.totals.Plus(new(abroad.sharedRow(b, attribute)).totals())
+		}
 		return
 	}
 	done := g.withSkipped(b)
@@ -201,29 +213,29 @@ func (d *drafter) addRow(a *Amendment, notes *memo, g, abroad *Group, attribute 
 	}
 	fact.Pending = b.pending(g.policy, &f)
 	done()
-	counted := outcome{hash: f.hash, marks: mark(r.rank > 0, countsAsQueued)}
+	counted := (&outcome{hash: f.hash, marks: mark(r.rank > 0, countsAsQueued)}).totals()
 	if abroad != nil {
 		shared := abroad.sharedRow(b, attribute)
-		r.marks |= mark(g.borrowsOtherwise(abroad, attribute), revealsHome)
-		if r.marks&revealsHome != 0 || shared.Doubted != (fact.Reason != "") || abroad.joint != g.joint {
+		r.marks |= mark(g.drawsOtherwise(abroad, attribute), revealsHome)
+		if r.marks&revealsHome != 0 || shared.Doubted != (fact.Reason != "") {
 			fact.Abroad = &shared
 		}
 		r.marks |= mark(shared.Doubted && !doubted, revealsHome)
-		counted = outcome{hash: shared.hash, marks: mark(shared.Summary != nil && shared.Summary.Rank > 0, countsAsQueued)}
+		counted = shared.totals()
 	}
 	noted := fact.Reason != "" || fact.Abroad != nil || fact.Pending != nil
 	if noted {
 		notes.Facts = append(notes.Facts, fact)
 	}
 	r.seal(g, fact.Reason, noted || len(g.members[g.place].Links) > 0)
-	a.rows, a.totals = append(a.rows, r), a.totals.Plus(counted.totals())
+	a.rows, a.totals = append(a.rows, r), a.totals.Plus(counted)
 }
 
 // goneRow is that of a fact with no inputs, which no list shows.
 var goneRow = row{outcome: outcome{value: record.Value{Kind: record.Withdrawn}}}
 
 func (g *Group) sharedRow(b *workspace, attribute string) (s sharedRow) {
-	if !g.pool(b, g.joint, attribute) {
+	if !g.poolShown(b, attribute) {
 		return s
 	}
 	f := b.weigh(g.policy)

@@ -18,11 +18,30 @@ func (g *Group) Heed(v *answer.Verdict) {
 	} else if abroad != nil && !v.HomeOnly {
 		_, v.HomeOnly = abroad.Doubt(v) // a home-only report has taken the doubt away
 	}
-	v.HomeOnly = v.HomeOnly || g.borrowsOtherwise(abroad, v.Attribute)
+	v.HomeOnly = v.HomeOnly || g.drawsOtherwise(abroad, v.Attribute)
+}
+
+// drawsOtherwise reports whether home-only reports change what a verdict draws from other ids.
+func (g *Group) drawsOtherwise(abroad *Group, attribute string) bool {
+	if abroad == nil {
+		return false
+	} else if abroad.joint != g.joint {
+		return true
+	}
+	b := takeFrom(&poolingWorkspaces)
+	defer poolingWorkspaces.GiveBack(b)
+	g.poolShown(b, attribute)
+	home := b.weigh(g.policy)
+	abroad.poolShown(b, attribute)
+	away := b.weigh(abroad.policy)
+	return home.hash != away.hash || home.Due != away.Due
 }
 
 // abroad returns the group as it is without home-only reports, or nil if it has none.
 func (g *Group) abroad() *Group {
+	if g.isAbroad || g.isRelative {
+		return nil
+	}
 	for m := range g.allKin {
 		if m.shared != m || len(g.policy.Kept) > 0 {
 			if g.asAbroad == nil {

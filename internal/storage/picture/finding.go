@@ -49,7 +49,7 @@ func (b *workspace) weigh(policy *verdict.Policy) (f finding) {
 		b.receded = b.receded || b.cold.mapped
 		return f
 	}
-	if f = b.find(policy, b.decide(policy)); !f.homeOnly {
+	if f = b.find(policy, b.decide(policy)); !f.homeOnly && b.abroad == nil {
 		return f
 	}
 	if b.hideAcknowledgements(f.Inputs) {
@@ -83,6 +83,9 @@ func (b *workspace) find(policy *verdict.Policy, v verdict.Verdict) (f finding) 
 		if isInput {
 			echoes, echoSum = echoes+uint64(mark(c.Lineage == verdict.Repeat, 1)), echoSum+noNews(c.Lineage, inputs[i].Role, details[i].hash)
 		}
+	}
+	if b.loan.aside != nil {
+		b.billAsideLast(&t, inputs)
 	}
 	sum := t.sum
 	f.inputs = t.inputs

@@ -30,13 +30,15 @@ type Group struct {
 	rivals  []rival    // those that have been judged
 
 	// The graph's ids and members, and after them those that only former links lead to.
-	kinIDs []string
-	kin    []*Member
+	kinIDs      []string
+	kin         []*Member
+	kinCutShort bool
 
-	isAbroad bool
-	asAbroad *Group // see abroad
-	family   family
-	receded  bool // see Within
+	isRelative bool // it is judged for another id, and draws on no relatives of its own
+	isAbroad   bool
+	asAbroad   *Group // see abroad
+	family     family
+	receded    bool // see Within
 }
 
 // poolingWorkspaces are kept apart from the others, since decoding a run into a workspace's claims does not clear their Under.
@@ -44,14 +46,38 @@ var poolingWorkspaces freelist.List[workspace]
 
 // pool lays in a workspace the claims by which some ids are judged on an attribute, and reports whether there are any.
 func (g *Group) pool(b *workspace, ids sameas.Set, attribute string) bool {
-	if g.poolAlone(b, ids, attribute); ids == g.joint {
-		g.borrow(b, attribute)
+	if g.poolAlone(b, ids, attribute); ids != g.joint {
+		return len(b.entry.Claims) > 0
+	}
+	if g.borrow(b, attribute); len(b.entry.Claims) == 0 && (g.mayHideHazard(attribute) || g.mayLackHazard(attribute)) {
+		g.citeStatement(b)
 	}
 	return len(b.entry.Claims) > 0
 }
 
+// poolShown is pool for the verdict that the id shows. That also has its due time from others' plans, and may be withheld for what it draws from them.
+func (g *Group) poolShown(b *workspace, attribute string) bool {
+	if !g.pool(b, g.joint, attribute) {
+		return false
+	}
+	b.judge.Plans = g.plans(attribute)
+	if abroad := g.abroad(); abroad != nil && (g.relatives() != nil || g.graph.Signed(g.place) != g.joint) {
+		other := takeFrom(&poolingWorkspaces)
+		defer poolingWorkspaces.GiveBack(other)
+		abroad.pool(other, abroad.joint, attribute)
+		b.abroad = new(other.weigh(abroad.policy).Value)
+	}
+	return true
+}
+
 // poolAlone is pool, but draws on no part or whole.
 func (g *Group) poolAlone(b *workspace, ids sameas.Set, attribute string) {
+	g.poolApart(b, ids, attribute)
+	g.heedSigners(b, ids)
+}
+
+// poolApart is poolAlone, but joins no ids whose link is suspended.
+func (g *Group) poolApart(b *workspace, ids sameas.Set, attribute string) {
 	g.poolOwn(b, ids, attribute)
 	g.inherit(b, ids)
 	g.recallWarnings(b, ids)
@@ -61,14 +87,17 @@ func (g *Group) poolAlone(b *workspace, ids sameas.Set, attribute string) {
 func (g *Group) poolOwn(b *workspace, ids sameas.Set, attribute string) {
 	g.clearWorkspace(b, ids.First(), attribute)
 	for place := range ids.All {
-		b.addUnder(place, g.kin[place].Facts.on(attribute)...)
+		b.addUnder(place, g.claimsUnder(place, attribute)...)
 	}
+	g.poolTellings(b)
+}
+
+func (g *Group) poolTellings(b *workspace) {
 	g.policy.Pool(len(b.entry.Claims), func(i int) *verdict.Claim { return &b.entry.Claims[i].Claim })
 }
 
 func (g *Group) clearWorkspace(b *workspace, place int, attribute string) {
-	b.entry.Reset(run.Key{Thing: g.kinIDs[place], Attribute: attribute, Fact: true})
-	b.things = g.kinIDs
+	b.clear(run.Key{Thing: g.kinIDs[place], Attribute: attribute, Fact: true}, g.kinIDs)
 }
 
 func (b *workspace) addUnder(place int, claims ...run.Claim) {
@@ -169,6 +198,12 @@ func (g *Group) Attributes() []string {
 	attributes := g.attributes(g.joint)
 	b := takeFrom(&poolingWorkspaces)
 	defer poolingWorkspaces.GiveBack(b)
+	if g.relatives(); g.family.echoes != nil {
+		attributes = slices.DeleteFunc(attributes, func(attribute string) bool { return !g.pool(b, g.joint, attribute) })
+	}
+	if at, own := slices.BinarySearch(attributes, statusAttribute); !own && g.mayHideHazard(statusAttribute) {
+		attributes = slices.Insert(attributes, at, statusAttribute)
+	}
 	var lacked []string
 	for m := range g.allKin {
 		for _, e := range m.Facts {
@@ -190,7 +225,7 @@ func (g *Group) Verdicts(attributes []string, inputs Span) (verdicts []answer.Ve
 	defer poolingWorkspaces.GiveBack(b)
 	place, others := g.choice(g.joint), g.SameAs()
 	for _, attribute := range attributes {
-		if g.pool(b, g.joint, attribute) {
+		if g.poolShown(b, attribute) {
 			done := g.withSkipped(b)
 			v := agedAt(g.policy, timeline.Present{Now: g.all.now, Order: g.policy.Order}, b.explain(g.policy, inputs))
 			done()
@@ -230,8 +265,21 @@ func (g *Group) outcome(attribute string) answer.Outcome {
 	return verdicts[0].Outcome()
 }
 
-// Opened returns the id's facts that show less danger in another group than in this one.
-func (g *Group) Opened(after *Group) (opened []answer.Difference) {
+// Opened returns the id's facts that show less danger in another group than in this one, or will once a relative's hazard has ended.
+func (g *Group) Opened(after *Group) []answer.Difference {
+	opened := g.openedAsShown(after)
+	if g.relatives() == nil && after.relatives() == nil {
+		return opened
+	}
+	for _, d := range g.withoutRelatives().openedAsShown(after.withoutRelatives()) {
+		if !slices.ContainsFunc(opened, func(listed answer.Difference) bool { return listed.Key == d.Key }) {
+			opened = append(opened, d)
+		}
+	}
+	return opened
+}
+
+func (g *Group) openedAsShown(after *Group) (opened []answer.Difference) {
 	had := g.Attributes()
 	for d := range g.Differences(after) {
 		now, then := d.Now, d.Draft

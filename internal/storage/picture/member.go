@@ -157,7 +157,7 @@ func (m *Member) keep(key run.Key, claims []run.Claim) {
 	m.Facts.add(key, claims)
 }
 
-// noteReporter takes some claims of one network. A repeat or a doubt changes no value, so it must suspend no link.
+// noteReporter takes some claims of one network.
 func (m *Member) noteReporter(claims []run.Claim) {
 	m.noteLostReporters(claims)
 	m.noteOwnReporter(claims)
@@ -168,7 +168,7 @@ func (m *Member) noteOwnReporter(claims []run.Claim) {
 	network := claims[0].Teller.Network
 	for i := 0; i < len(claims) && !slices.Contains(m.SharedReporters, network); i++ {
 		c := &claims[i]
-		if c.Lineage == verdict.Repeat || c.Lineage == verdict.Doubt || !c.Marks.IsClaim() {
+		if !suspends(c) {
 			continue
 		}
 		if !slices.Contains(m.Reporters, network) {

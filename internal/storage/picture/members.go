@@ -74,14 +74,15 @@ func (all *Members) derive(m *Member, room []sameas.Statement) {
 	if m.node.Twins = m.Twins; record.IsOdd(m.Thing) {
 		m.node.Twins = []string{record.FoldThing(m.Thing)} // see Missing
 	}
-	m.node.Govern(all.policy, m.Reporters)
+	m.node.Retells = m.retells(all.policy)
+	m.node.Govern(all.policy, record.KindOf(m.Thing), m.Reporters)
 	if m.shared = m; !m.HomeOnly && len(m.Reporters) == len(m.SharedReporters) {
 		return
 	}
 	m.shared = &Member{Thing: m.Thing, Place: m.SharedPlace, SharedPlace: m.SharedPlace, Reporters: m.SharedReporters, node: m.node}
 	m.shared.Load, m.shared.Abridged = m.Load, m.Abridged
 	m.shared.PlaceClass, m.shared.SharedPlaceClass = m.SharedPlaceClass, m.SharedPlaceClass
-	m.shared.node.Govern(all.policy, m.SharedReporters)
+	m.shared.node.Govern(all.policy, record.KindOf(m.Thing), m.SharedReporters)
 	for _, e := range m.Facts {
 		if e.Claims = slices.DeleteFunc(slices.Clone(e.Claims), isHomeOnly); len(e.Claims) > 0 {
 			m.shared.Facts = append(m.shared.Facts, e)

@@ -65,7 +65,7 @@ func (m *memo) appendFor(b []byte, g *Group, place int, pairs []sameas.Pair) []b
 	for _, pair := range pairs {
 		text(pair.Other)
 		b = append(b, uint8(pair.State), mark(pair.Listed, 1))
-		for _, networks := range [...][]string{pair.Same, pair.Apart, pair.Part, pair.Whole} {
+		for _, networks := range [...][]string{pair.Same, pair.Apart, pair.Part, pair.Whole, pair.Awaited} {
 			for _, network := range networks {
 				text(network)
 			}
@@ -261,7 +261,7 @@ func (v View) Pairs(from string) iter.Seq2[string, sameas.Pair] {
 				continue
 			}
 			for t := memoAt(c).pairs; t != ""; {
-				pair := sameas.Pair{Other: t.text(), State: sameas.State(t.number()), Listed: t.number() != 0, Same: t.texts(), Apart: t.texts(), Part: t.texts(), Whole: t.texts()}
+				pair := sameas.Pair{Other: t.text(), State: sameas.State(t.number()), Listed: t.number() != 0, Same: t.texts(), Apart: t.texts(), Part: t.texts(), Whole: t.texts(), Awaited: t.texts()}
 				if !yield(c.Key.Thing, pair) {
 					return
 				}

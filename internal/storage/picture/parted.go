@@ -19,7 +19,8 @@ import (
 
 // findKin follows the graph's making. It leaves out the former ids that have not been gathered.
 func (g *Group) findKin(member func(id string) *Member) {
-	g.kinIDs = slices.DeleteFunc(sameas.KinIn(g.kinIDs, g.graph.IDs[g.place], g.all.Node), func(id string) bool {
+	g.kinIDs, g.kinCutShort = sameas.KinIn(g.kinIDs, g.graph.IDs[g.place], g.all.Node)
+	g.kinIDs = slices.DeleteFunc(g.kinIDs, func(id string) bool {
 		return slices.Contains(g.graph.IDs, id) || g.all.byID[id] == nil
 	})
 	slices.Sort(g.kinIDs)

@@ -185,8 +185,20 @@ func (s *randomSaga) decide(network int, id string, value any) licence {
 		// Such an id, with no input of its own, may be joined instead to one that an earlier ruling has settled on the same value.
 		rejoined := lent && now.Rule == "ruled" && !slices.ContainsFunc(shown[other].Inputs, func(in answer.Input) bool { return in.Role != "doubt" || !slices.Contains(named, in.Thing) }) &&
 			!slices.ContainsFunc(now.SameAs, func(id string) bool { return shown[id].Value != now.Value && len(shown[id].Inputs) > 0 })
+		if slices.ContainsFunc(shown[other].Inputs, func(in answer.Input) bool { return isBorrowed(in) && slices.Contains(named, in.Thing) }) &&
+			now.Value == s.ownValue(before.Group(other, false)) {
+			return true // it had that id's warning over a suspended link, and now has its own value
+		}
 		return (slices.Contains(named, other) || slices.Contains(trial.SameAs, other) || rejoined) && now.Value == trial.Value || gone && (lent || slices.Contains(named, other))
 	}
+}
+
+// ownValue returns what an id would show if no suspended link raised it.
+func (s *randomSaga) ownValue(g *Group) record.Value {
+	b := takeFrom(&poolingWorkspaces)
+	defer poolingWorkspaces.GiveBack(b)
+	g.poolApart(b, g.joint, s.attribute)
+	return b.weigh(g.policy).Value
 }
 
 // amend signs a treaty, which must do just what its preview said. It may let a report count that is newer than all those of the former value.
@@ -249,7 +261,7 @@ func TestOnlyEvidenceOrAPreviewedSignatureEasesALinkedID(t *testing.T) {
 		t.Skip("takes many seconds")
 	}
 	t.Parallel()
-	seeds := []uint64{140, 1449, 701437, 701523, 800760, 801413, 900737, 1000574, 1000590, 1001315, 1101157, 1201571, 1400181} // each of these has found a rare fault
+	seeds := []uint64{140, 1321, 1449, 2269, 3401, 3483, 701437, 701523, 800760, 801413, 900737, 1000574, 1000590, 1001315, 1101157, 1201571, 1400181} // each of these has found a rare fault
 	for n := range *sagaSeeds {
 		seeds = append(seeds, *firstSaga+n)
 	}

@@ -204,9 +204,9 @@ func (e *groupEvaluator) draftPlain(g *Group) []Amendment {
 	defer func(room []run.Claim) { b.entry.Claims = room }(b.entry.Claims)
 	for _, fact := range e.plain.facts {
 		attribute, claims := fact.attribute, e.claims[fact.from:fact.to:fact.to]
-		b.entry.Reset(run.Key{Thing: g.graph.IDs[0], Attribute: attribute, Fact: true})
-		if b.things, b.entry.Claims = g.graph.IDs, claims; fact.told {
-			g.policy.Pool(len(claims), func(i int) *verdict.Claim { return &claims[i].Claim })
+		b.clear(run.Key{Thing: g.graph.IDs[0], Attribute: attribute, Fact: true}, g.graph.IDs)
+		if b.entry.Claims = claims; fact.told {
+			g.poolTellings(b)
 		}
 		f := b.weigh(g.policy)
 		r := amendedRow{attribute: attribute, outcome: f.outcome(), authorities: e.names.clone(b.authorities.names)}

@@ -8,18 +8,20 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sameas"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/run"
 )
 
-// A whole and its parts are each judged by themselves. The whole then shows the verdict of a part that has
-// a graver hazard, and each warns the other. Only a thing's own verdict passes, so parts do not warn each other.
+// A whole and its parts are each judged by themselves. The whole then shows the verdict of a part that has a graver hazard, and each warns
+// the other. What has passed down to a part passes up to its other wholes. What has passed up never passes down, so parts do not warn each other.
 
 type family struct {
 	known           bool
 	relatives       []relative
 	tooMany, unread bool
+	echoes          *echoSieve // nil if it has no relatives
 }
 
 // A relative's Group has no relatives of its own.
@@ -35,6 +37,9 @@ type relativeFact struct {
 	gist
 	warnings []run.Claim  // see hazardsOf
 	worst    record.Value // the gravest of those and of its value, if that is a hazard; or null
+	rulings  []settling
+	ends     []timeline.Instant
+	stopped  bool // it would pass through a shared part, and does not warn that
 }
 
 // relatives judges them at first use.
@@ -44,23 +49,33 @@ func (g *Group) relatives() []relative {
 	} else if g.family.known = true; !g.graph.HasRelatives() {
 		return nil
 	}
-	member := func(id string) *Member { return g.all.seen(id, g.isAbroad) }
-	found := sameas.FamilyOf(g.graph.IDs[g.place], func(id string) *sameas.Node {
+	member := func(id string) *Member {
 		if g.all.byID[id] == nil {
 			return nil
 		}
-		return &member(id).node
-	})
-	g.family.tooMany, g.family.unread = found.TooMany, found.Unread
+		return g.all.seen(id, g.isAbroad)
+	}
+	node := func(id string) *sameas.Node {
+		if m := member(id); m != nil {
+			return &m.node
+		}
+		return nil
+	}
+	found := sameas.FamilyOf(g.graph.IDs[g.place], node)
+	g.family.tooMany, g.family.unread, g.family.echoes = found.TooMany, found.Unread, &echoSieve{g.policy, member, node, map[run.Key][]run.Claim{}}
 	b := takeFrom(&poolingWorkspaces)
 	defer poolingWorkspaces.GiveBack(b)
 	for _, one := range found.Relatives {
-		r := relative{Relative: one, group: &Group{policy: g.policy, family: family{known: true}}}
+		r := relative{Relative: one, group: &Group{policy: g.policy, isRelative: true, family: family{known: true, echoes: g.family.echoes}}}
 		r.group.gather(g.all, one.ID, func(id string) *Member { return member(id).seenByOthers() })
 		for _, attribute := range r.group.Attributes() {
-			r.facts = append(r.facts, r.judge(b, attribute))
+			f := r.judge(b, attribute)
+			f.stopped = r.Through != nil && !slices.ContainsFunc(g.family.relatives, func(part relative) bool {
+				return slices.Contains(r.Through, part.ID) && r.warnsPart(&f, &part)
+			})
+			r.facts = append(r.facts, f)
 		}
-		g.family.tooMany, g.family.unread = g.family.tooMany || r.group.graph.Oversize, g.family.unread || r.group.hasUnread()
+		g.family.tooMany, g.family.unread = g.family.tooMany || r.group.isCutShort(), g.family.unread || r.group.hasUnread()
 		g.family.relatives = append(g.family.relatives, r)
 	}
 	return g.family.relatives
@@ -70,7 +85,7 @@ func (r *relative) judge(b *workspace, attribute string) relativeFact {
 	r.group.pool(b, r.group.joint, attribute)
 	f := b.weigh(r.group.policy)
 	rule := r.group.policy.Rule(r.ID, attribute)
-	own := relativeFact{attribute: attribute, gist: b.gist(&f), warnings: b.hazardsOf(rule, &f)}
+	own := relativeFact{attribute: attribute, gist: b.gist(&f), warnings: b.hazardsOf(rule, &f), rulings: b.settlings(&f), ends: r.group.endsOf(r.group.joint, attribute)}
 	own.worst = own.hazard()
 	for _, c := range own.warnings {
 		if own.worst.Kind == record.Withdrawn || own.queued && restricts(rule, c.Value, own.worst) {
@@ -81,6 +96,30 @@ func (r *relative) judge(b *workspace, attribute string) relativeFact {
 		own.Caution, own.queued, own.incomplete = d.Raise(own.Caution), true, own.incomplete || d.Summary
 	}
 	return own
+}
+
+// isOn reports whether the fact's attribute is spelt like one.
+func (f *relativeFact) isOn(attribute string) bool {
+	return f.attribute == attribute || record.FoldName(f.attribute) == record.FoldName(attribute)
+}
+
+// warnsPart reports whether a whole's fact keeps one of its parts from being clear, or gives it a hazard.
+func (r *relative) warnsPart(f *relativeFact, part *relative) bool {
+	rule := r.group.policy.Rule(r.ID, f.attribute)
+	at := slices.IndexFunc(part.facts, func(own relativeFact) bool { return own.isOn(f.attribute) })
+	if at < 0 || part.facts[at].Value.Kind == record.Withdrawn {
+		return f.worst.Kind != record.Withdrawn || f.incomplete
+	}
+	own := &part.facts[at]
+	return f.incomplete || threatens(rule, new(f.beside(rule, own.Caution)), own.Caution) && !r.group.weighed(own.rulings, r.group.joint, f.attribute)
+}
+
+// withoutRelatives returns the group as it is by its own claims.
+func (g *Group) withoutRelatives() *Group {
+	g.relatives()
+	alone := *g
+	alone.isRelative, alone.rivals, alone.family = true, nil, family{known: true, echoes: g.family.echoes}
+	return &alone
 }
 
 // hazard returns the fact's value if that is one, and otherwise null.
@@ -100,7 +139,7 @@ func (g *Group) eachRelativeFact(attribute string, visit func(*relative, *relati
 	for i := range g.relatives() {
 		r := &g.family.relatives[i]
 		for k := range r.facts {
-			if f := &r.facts[k]; f.attribute == attribute || record.FoldName(f.attribute) == record.FoldName(attribute) {
+			if f := &r.facts[k]; !f.stopped && f.isOn(attribute) {
 				visit(r, f)
 			}
 		}
@@ -139,7 +178,7 @@ func (g *Group) borrow(b *workspace, attribute string) (from *relative, shown bo
 	part, hazard := g.gravest(attribute, false)
 	if part != nil && (!own.Hazard || restricts(rule, hazard.Value, own.Value)) {
 		if !slices.ContainsFunc(b.hazardsOf(rule, &own), func(c run.Claim) bool { return restricts(rule, c.Value, hazard.Value) }) {
-			part.group.pool(b, part.group.joint, attribute)
+			b.showInstead(&own, func() { part.group.pool(b, part.group.joint, attribute) })
 			return part, true
 		}
 		warner, warning = part, hazard
@@ -147,11 +186,7 @@ func (g *Group) borrow(b *workspace, attribute string) (from *relative, shown bo
 		return nil, false
 	}
 	for _, c := range warning.warnings {
-		id := warner.group.kinIDs[c.Place()]
-		if !slices.Contains(b.things, id) {
-			b.things = append(slices.Clip(b.things), id)
-		}
-		b.addUnder(slices.Index(b.things, id), asDoubt(c))
+		b.lendDoubt(warner.group.kinIDs[c.Place()], c)
 	}
 	return warner, false
 }
@@ -173,21 +208,6 @@ func (g *Group) lender(b *workspace, attribute string) (from *relative, shown bo
 	return g.borrow(b, attribute)
 }
 
-// borrowsOtherwise reports whether home-only reports change what a verdict draws from relatives.
-func (g *Group) borrowsOtherwise(abroad *Group, attribute string) bool {
-	if abroad == nil || g.relatives() == nil {
-		return false
-	}
-	b := takeFrom(&poolingWorkspaces)
-	defer poolingWorkspaces.GiveBack(b)
-	home, shownAtHome := g.lender(b, attribute)
-	away, shownAway := abroad.lender(b, attribute)
-	if home == nil || away == nil {
-		return home != away
-	}
-	return home.ID != away.ID || shownAtHome != shownAway || slices.ContainsFunc(home.facts, func(f relativeFact) bool { return f.attribute == attribute && f.HomeOnly })
-}
-
 // explainLender has a verdict's sentence name the relative on which it draws. It uses the workspace.
 func (g *Group) explainLender(b *workspace, v *answer.Verdict) {
 	switch r, shown := g.lender(b, v.Attribute); {
@@ -196,6 +216,8 @@ func (g *Group) explainLender(b *workspace, v *answer.Verdict) {
 	case r == nil:
 	case r.IsPart:
 		v.Sentence += fmt.Sprintf(" A hazard has been reported of its part %+.200q.", r.ID)
+	case r.Through != nil:
+		v.Sentence += fmt.Sprintf(" A hazard has been reported of %+.200q, with which it shares a part.", r.ID)
 	default:
 		v.Sentence += fmt.Sprintf(" A hazard has been reported of %+.200q, of which it is a part.", r.ID)
 	}
@@ -226,6 +248,8 @@ func (r *relative) doubtOf(f *relativeFact) answer.Doubt {
 	d := answer.Doubt{Link: answer.LinkWhole, Twin: answer.Key{Thing: r.ID, Attribute: f.attribute}}
 	if r.IsPart {
 		d.Link = answer.LinkPart
+	} else if r.Through != nil {
+		d.Link = answer.LinkSharedPart
 	}
 	return d
 }
@@ -243,15 +267,25 @@ func (g *Group) allKin(yield func(*Member) bool) {
 	}
 }
 
-// coverage returns nil for an id that is no part and no whole.
+// coverage returns nil for an id that is no part and no whole, and has no suspended link.
 func (g *Group) coverage(b *workspace) *sameas.Coverage {
-	if !slices.ContainsFunc(g.relatives(), func(r relative) bool { return r.Linked }) {
+	signed := g.graph.Signed(g.place)
+	if signed == g.joint && !slices.ContainsFunc(g.relatives(), func(r relative) bool { return r.Linked }) {
 		return nil
 	}
-	c := new(sameas.Coverage)
-	for _, attribute := range g.Attributes() {
-		if g.poolAlone(b, g.joint, attribute); len(b.entry.Claims) > 0 {
-			c.Own = append(c.Own, record.Fold(attribute))
+	c := &sameas.Coverage{Suspended: signed != g.joint, HomeOnly: g.isPartedInSecret()}
+	owned := func(ids sameas.Set, attributes []string) (own []string) {
+		for _, attribute := range attributes {
+			if g.poolAlone(b, ids, attribute); len(b.entry.Claims) > 0 {
+				own = append(own, record.Fold(attribute))
+			}
+		}
+		return own
+	}
+	c.Own = owned(g.joint, g.Attributes())
+	for place := range signed.All {
+		if ids := g.graph.Joint(place); ids.First() == place && place < g.joint.First() {
+			c.InParts = append(c.InParts, owned(ids, g.attributes(signed))...)
 		}
 	}
 	for _, r := range g.relatives() {
@@ -264,5 +298,5 @@ func (g *Group) coverage(b *workspace) *sameas.Coverage {
 	return c
 }
 
-// Coverage returns that of the row's thing, or nil if it is no part and no whole.
+// Coverage returns that of the row's thing, or nil.
 func (r Row) Coverage() *sameas.Coverage { return r.view.memoOf(r.key.Thing).Coverage }

@@ -43,6 +43,10 @@ func (s *partStory) want(id string) (value any, queued bool) {
 	below, above := map[string]bool{}, map[string]bool{}
 	for other, said := range s.last {
 		below[said], above[said] = below[said] || s.isPartOf(other, id), above[said] || s.isPartOf(id, other)
+		for part := range s.wholes { // what passes down to one of its parts passes up once
+			warned := s.isPartOf(part, id) && s.isPartOf(part, other) && (said == "closed" || s.last[part] == "open")
+			above[said] = above[said] || warned && other != id && !s.isPartOf(other, id)
+		}
 	}
 	switch own := s.last[id]; {
 	case own == "closed" || below["closed"]:

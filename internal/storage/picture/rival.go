@@ -42,7 +42,7 @@ func (b *workspace) gist(f *finding) gist {
 }
 
 func (b *workspace) settlings(f *finding) (rulings []settling) {
-	for i := 0; f.Rule == verdict.Ruled && i < len(b.entry.Claims); i++ {
+	for i := 0; f.Rule == verdict.Ruled && i < len(b.deciding()); i++ {
 		if c := &b.entry.Claims[i]; f.Inputs[i].Role == verdict.RoleRuling {
 			weighed, _ := record.Weighed(c.Ref)
 			rulings = append(rulings, settling{b.id(i), c.Place(), weighed, c.Extra.Cites})
@@ -139,13 +139,11 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 	} else if d, doubted = g.awaitsRecords(attribute); doubted {
 		d.Rank = rank()
 		return d, true
-	} else if own.Hazard && own.Rank > 0 {
-		return d, false
 	}
 	rule := func() *treaty.Rule { return g.policy.Rule(record.FoldThing(id), attribute) }
 	best := 0 // a shareable rival comes first, so that a partner is told of it, and then a hazard
 	take := func(homeOnly, hazard bool, doubt answer.Doubt) {
-		if n := 1 + int(mark(!homeOnly, 2)|mark(hazard, 1)); n > best {
+		if n := 1 + int(mark(!homeOnly, 2)|mark(hazard, 1)); n > best || n == best && doubt.Summary && !d.Summary {
 			best, d = n, doubt
 			d.HomeOnly = homeOnly
 		}
@@ -170,6 +168,9 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 			consider(without, doubt)
 		}
 	}
+	if suspended, raised := g.awaitsSigners(attribute); raised {
+		take(suspended.HomeOnly, true, suspended)
+	}
 	// A ruling on ids that have since been parted ends no warning.
 	rulings = slices.DeleteFunc(rulings, func(r settling) bool { return g.hasSplitSince(r.place, r.cites) })
 	var unweighed sameas.Set
@@ -186,6 +187,18 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 				considerRival(ids|g.joint, attribute, g.doubtOf(ids, attribute))
 			}
 		}
+	}
+	if unweighed != 0 {
+		g.eachJoining(g.joint, func(j joining) {
+			b := takeFrom(&poolingWorkspaces)
+			defer poolingWorkspaces.GiveBack(b)
+			g.poolJoining(b, j, attribute)
+			rival, doubt := b.gist(new(b.weigh(g.policy))), g.doubtOfSuspension(j.Suspension, attribute)
+			if rival.HomeOnly = rival.HomeOnly || doubt.HomeOnly; rival.incomplete {
+				take(rival.HomeOnly, true, answer.Doubt{Summary: true, Twin: doubt.Twin})
+			}
+			consider(rival, doubt)
+		})
 	}
 	for place := range g.members {
 		apart := func(r settling) bool {
@@ -210,7 +223,9 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 		doubt.Summary = len(rulings) > 0 && (g.restsOnSummary(g.joint, attribute) || r.group.restsOnSummary(r.group.joint, f.attribute))
 		consider(f.beside(rule(), own), doubt)
 	})
-	if g.graph.Oversize || g.family.tooMany {
+	if own.Value.Kind == record.Withdrawn && g.mayHideHazard(attribute) {
+		take(false, false, answer.Doubt{Link: answer.LinkTooMany})
+	} else if g.isCutShort() {
 		consider(gist{queued: true}, answer.Doubt{Link: answer.LinkTooMany})
 	} else if g.hasUnread() || g.family.unread {
 		consider(gist{queued: true}, answer.Doubt{Link: answer.LinkUnread})

@@ -11,7 +11,7 @@ import (
 
 // verdictRunFormat is the version of a verdict run's rows, and of cold maps. It rises with any change to them, or
 // to what a finding makes of a verdict. Runs of another are judged again.
-const verdictRunFormat = 9
+const verdictRunFormat = 10
 
 // A verdictRun is a run of verdicts and places. A row's label is that of the claims that it was judged on.
 type verdictRun struct {

@@ -64,14 +64,17 @@ func (b *workspace) hideAcknowledgements(inputs []verdict.Input) (some bool) {
 
 // valueAbroad judges the fact without its home-only claims, and leaves the workspace as it is.
 func (b *workspace) valueAbroad(policy *verdict.Policy) record.Value {
+	if b.abroad != nil {
+		return *b.abroad
+	}
 	list := &workspaces
 	if b.things != nil {
 		list = &poolingWorkspaces
 	}
 	other := takeFrom(list)
 	defer list.GiveBack(other)
-	other.entry.Reset(b.entry.Key)
-	other.entry.Claims, other.things = append(other.entry.Claims, b.entry.Claims...), b.things
+	other.clear(b.entry.Key, b.things)
+	other.entry.Claims = append(other.entry.Claims, b.deciding()...)
 	if other.keepShareable(); len(other.entry.Claims) == 0 {
 		b.receded = b.receded || b.cold.mapped
 		return record.Value{Kind: record.Withdrawn}

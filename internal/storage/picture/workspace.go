@@ -14,6 +14,8 @@ import (
 type workspace struct {
 	entry  run.Entry // the fact
 	things []string  // if it pools the claims of several ids, those ids by each claim's Under
+	loan   loan
+	abroad *record.Value // that the fact has there, if its claims without the home-only ones would not give that
 	judge  verdict.Judge
 	idOf   func(i int) record.ID // made once, as it would be on the heap for each fact
 
@@ -51,6 +53,12 @@ func (b *workspace) key() answer.Key {
 	return answer.Key{Thing: b.entry.Key.Thing, Attribute: b.entry.Key.Attribute}
 }
 
+// clear readies the workspace for a fact that pools the claims of some ids.
+func (b *workspace) clear(key run.Key, things []string) {
+	b.entry.Reset(key)
+	b.things, b.loan, b.abroad, b.judge.Plans = things, loan{}, nil, nil
+}
+
 // keepShareable drops the fact's home-only claims.
 func (b *workspace) keepShareable() {
 	b.entry.Claims = slices.DeleteFunc(b.entry.Claims, func(c run.Claim) bool { return c.HomeOnly })
@@ -58,13 +66,10 @@ func (b *workspace) keepShareable() {
 
 // record returns the record behind claim i, with only the lineage of its Extra.
 func (b *workspace) record(i int) record.Record {
-	c := &b.entry.Claims[i]
+	c, key := &b.entry.Claims[i], b.madeUnder(i)
 	r := record.Record{
-		Thing: b.entry.Key.Thing, Attribute: b.entry.Key.Attribute, Teller: c.Teller, Seq: c.Seq, Value: c.Value,
+		Thing: key.Thing, Attribute: key.Attribute, Teller: c.Teller, Seq: c.Seq, Value: c.Value,
 		ObservedAt: c.Reading, Stamp: c.Stamp, Confidence: c.Confidence, HomeOnly: c.HomeOnly,
-	}
-	if b.things != nil {
-		r.Thing = b.things[c.Place()]
 	}
 	if c.Extra == nil {
 		return r
@@ -102,7 +107,11 @@ func (b *workspace) lay() []verdict.Claim {
 }
 
 func (b *workspace) decide(policy *verdict.Policy) verdict.Verdict {
-	return b.judge.Decide(policy, b.entry.Key.Thing, b.entry.Key.Attribute, b.lay(), b.idOf)
+	v := b.judge.Decide(policy, b.entry.Key.Thing, b.entry.Key.Attribute, b.lay()[:len(b.deciding())], b.idOf)
+	if b.loan.borrowed != nil || b.loan.aside != nil {
+		b.settle(policy, &v)
+	}
+	return v
 }
 
 // fill judges the fact, and writes all of a row but its count of changes.

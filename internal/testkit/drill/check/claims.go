@@ -53,6 +53,7 @@ type claim struct {
 	cold                 bool
 	teller               int    // the highest class that told a bulletin
 	mayHold              bool   // it is a telling that step 4 has flagged, and that can hold
+	lapsed               bool   // of a report, in step 0
 	outrun               bool   // an earlier name of its series was told after it
 	start                *int64 // a bulletin's from step 5 on, if step 4.2 has lowered it
 	mayBeRetry           bool   // it is a renumbered warning, or came again

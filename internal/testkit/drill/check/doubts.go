@@ -92,7 +92,9 @@ func (j *judgement) sinceDoubted(d *claim, all []*claim) (confirms *claim, ended
 				y.Seq>>32 > d.Seq>>32 && y.Stamp.Era >= d.Stamp.Era
 		})
 	}
-	reports := where(all, func(y *claim) bool { return y.lineage() == "first-hand" && sameWitness(y, d) && !isOwnListing(y) })
+	reports := where(all, func(y *claim) bool {
+		return y.lineage() == "first-hand" && sameWitness(y, d) && !isOwnListing(y) && !y.lapsed
+	})
 	return nil, j.exact().leadOf(where(reports, func(y *claim) bool { return !y.outnumbered && !y.outdone }))(d) > 0 || slices.ContainsFunc(reports, func(y *claim) bool {
 		outnumbers := !y.Backdated && y.Stamp.Era == d.Stamp.Era && y.Stamp.Earliest >= d.Stamp.Earliest
 		return y.Boot == d.Boot && y.Seq > d.Seq && (outnumbers || imported && y.Stamp.Era >= d.Stamp.Era)
@@ -167,7 +169,7 @@ func (j *judgement) coldDoubt(d *claim) bool {
 	}
 	asReport := []*claim{{Held: d.Held, value: d.value, class: max(d.class, 0), role: "doubt"}}
 	for _, c := range j.reports {
-		asReport = append(asReport, &claim{Held: c.Held, value: c.value, class: c.class, confidence: c.confidence, mayBeRetry: c.mayBeRetry, startless: c.startless})
+		asReport = append(asReport, &claim{Held: c.Held, value: c.value, class: c.class, confidence: c.confidence, mayBeRetry: c.mayBeRetry, startless: c.startless, suspect: c.suspect})
 	}
 	j.cool(asReport, j.rule)
 	return asReport[0].cold

@@ -143,7 +143,7 @@ func (m *Model) lapseReports(group []*claim) {
 		for _, x := range own {
 			followed := x.week()+5 <= third[x.Stamp.Era] || slices.ContainsFunc(best, func(y *claim) bool { return follows(y, x) })
 			if followed && (withdrawals == nil || x != withdrawals[0]) {
-				x.role = "superseded"
+				x.role, x.lapsed = "superseded", true
 			}
 		}
 	}

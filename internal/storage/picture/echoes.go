@@ -1,0 +1,102 @@
+package picture
+
+import (
+	"slices"
+
+	"example.org/entente/internal/model/sameas"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
+)
+
+// An id shows its relatives' hazards under its own name, so a system that writes back what it reads repeats them there.
+// Such a repeat is no claim on the id. Otherwise it would be hearsay, which the end of its original never reaches.
+
+// An echoSieve takes those repeats out of the claims of one id and its relatives.
+type echoSieve struct {
+	policy *verdict.Policy
+	member func(id string) *Member // or nil
+	node   func(id string) *sameas.Node
+	sifted map[run.Key][]run.Claim
+}
+
+// claimsUnder returns those on an attribute under one of the kin.
+func (g *Group) claimsUnder(place int, attribute string) []run.Claim {
+	m := g.kin[place]
+	if m.node.Retells {
+		if g.relatives(); g.family.echoes != nil {
+			return g.family.echoes.sift(m, attribute)
+		}
+	}
+	return m.Facts.on(attribute)
+}
+
+func (s *echoSieve) sift(m *Member, attribute string) []run.Claim {
+	key := run.Key{Thing: m.Thing, Attribute: attribute, Fact: true}
+	claims, known := s.sifted[key]
+	if !known {
+		claims = s.withoutEchoes(key, m.Facts.on(attribute))
+		s.sifted[key] = claims
+	}
+	return claims
+}
+
+func (s *echoSieve) withoutEchoes(key run.Key, claims []run.Claim) (kept []run.Claim) {
+	strays, spent := straysAmong(s.policy, key, claims, nil)
+	if strays == nil {
+		return claims
+	}
+	left := slices.Clone(strays)
+	for _, id := range sameas.Related(key.Thing, s.node) {
+		other := s.member(id)
+		if id == key.Thing || other == nil || len(left) == 0 || other.Facts.on(key.Attribute) == nil {
+			continue
+		}
+		var repeats []run.Claim
+		for _, i := range left {
+			repeats = append(repeats, claims[i])
+		}
+		still, _ := straysAmong(s.policy, key, repeats, other.Facts.on(key.Attribute))
+		for k, at := range still {
+			still[k] = left[at]
+		}
+		left = still
+	}
+	if len(left) == len(strays) {
+		return claims
+	}
+	// The repeats that are no inputs go too. A store may have dropped them, and what had ended them may be an echo.
+	gone := make([]bool, len(claims))
+	for _, i := range slices.Concat(strays, spent) {
+		gone[i] = !slices.Contains(left, i)
+	}
+	for i, c := range claims {
+		if !gone[i] {
+			kept = append(kept, c)
+		}
+	}
+	return kept
+}
+
+// straysAmong is verdict.Judge.Strays for one id's claims, beside those of another.
+func straysAmong(policy *verdict.Policy, key run.Key, claims, beside []run.Claim) (strays, spent []int) {
+	b := takeFrom(&poolingWorkspaces)
+	defer poolingWorkspaces.GiveBack(b)
+	b.clear(key, []string{key.Thing, key.Thing})
+	b.addUnder(0, claims...)
+	b.addUnder(1, beside...)
+	return b.judge.Strays(policy, key.Thing, key.Attribute, b.lay(), b.idOf)
+}
+
+// retells gives a member's Node.Retells. It looks closely only at one that has relatives itself.
+func (m *Member) retells(policy *verdict.Policy) bool {
+	return slices.ContainsFunc(m.Facts, func(e run.Entry) bool {
+		warns := slices.ContainsFunc(e.Claims, func(c run.Claim) bool {
+			return c.Lineage == verdict.Repeat && warnsOrLimits(policy.Rule(m.Thing, e.Key.Attribute), c.Value)
+		})
+		if !warns || !m.node.HasRelatives() {
+			return warns
+		}
+		strays, _ := straysAmong(policy, run.Key{Thing: m.Thing, Attribute: e.Key.Attribute, Fact: true}, e.Claims, nil)
+		return strays != nil
+	})
+}
