@@ -87,6 +87,25 @@ func (g *Graph) PairsIn(room []Pair, place int, node func(id string) *Node) []Pa
 	return pairs
 }
 
+// Proposed returns the other ids that some network links with one of a set, where none says otherwise.
+func (g *Graph) Proposed(ids Set) (others Set) {
+	for a := range ids.All {
+		for b, id := range g.IDs {
+			if ids.Has(b) {
+				continue
+			}
+			var says Say
+			for _, s := range slices.Concat(g.nodes[a].on(id), g.nodes[b].on(g.IDs[a])) {
+				says |= s.Says
+			}
+			if says&(Same|Lapsed) != 0 && says&(Apart|Part|Whole) == 0 {
+				others |= Only(b)
+			}
+		}
+	}
+	return others
+}
+
 // take notes the statements under one end of the pair, and returns all that they say of the near end.
 func (p *Pair) take(n *Node, other string, far bool) (says Say) {
 	if n == nil {

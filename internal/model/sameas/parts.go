@@ -1,10 +1,6 @@
 package sameas
 
-import (
-	"slices"
-
-	"example.org/entente/internal/model/record"
-)
+import "slices"
 
 // One id may be a part of another, as a segment is of a road. The two are never judged as one, so a whole
 // may have many more parts than a Graph has ids. This file finds which ids bear on each other in that way.
@@ -204,25 +200,4 @@ func FamilyOf(id string, node func(id string) *Node) (f Family) {
 		}
 	}
 	return f
-}
-
-// A Coverage tells totals whether to count a part, a whole, or an id whose link is suspended. Its attributes are folded.
-type Coverage struct {
-	_         struct{} `cbor:",toarray"`
-	Own       []string // those on which it has a verdict of its own, and not only a relative's hazard
-	InParts   []string // those on which its parts have one, or an earlier id that a suspension keeps from it
-	HomeOnly  bool     // some of those are
-	Suspended bool     // so it is not settled
-}
-
-// Counts reports whether the thing is counted by a question about some attributes, or for none about all.
-// A whole is counted only if none of its parts is. Any thing with no Coverage is.
-func (c *Coverage) Counts(asked []string) bool {
-	isAsked := func(attribute string) bool { return len(asked) == 0 || slices.Contains(asked, attribute) }
-	return c == nil || slices.ContainsFunc(c.Own, isAsked) && !slices.ContainsFunc(c.InParts, isAsked)
-}
-
-// Owns reports whether the thing's value of an attribute may be added to a sum.
-func (c *Coverage) Owns(attribute string) bool {
-	return c == nil || slices.Contains(c.Own, record.Fold(attribute))
 }

@@ -220,7 +220,7 @@ func (ask *totalsAsk) placesOf(place geometry.Place, room []int) []int {
 
 func (ask *totalsAsk) classOf(row picture.Row, coverage *sameas.Coverage) totals.Class {
 	switch {
-	case row.Rank() > 0 || coverage != nil && coverage.Suspended:
+	case row.Rank() > 0 || !coverage.Settles(row.Key().Attribute):
 		return totals.Contested
 	case row.Status() != verdict.Settled || row.MayLackReports():
 		return totals.Unknown
@@ -260,7 +260,7 @@ func (ask *totalsAsk) count(v picture.View, policy *verdict.Policy, part *totals
 			continue
 		}
 		key, value := row.Key(), row.Value()
-		if !coverage.Owns(key.Attribute) {
+		if coverage != nil && !coverage.Owns(key.Attribute, len(ask.Terms) > 0 && ask.Terms[0].Summed && ask.Terms[0].Attribute == record.Fold(key.Attribute)) {
 			value = record.Value{Kind: record.Withdrawn}
 		}
 		if key.Thing != thing.Name() {

@@ -272,20 +272,24 @@ func (g *Group) Opened(after *Group) []answer.Difference {
 		return opened
 	}
 	for _, d := range g.withoutRelatives().openedAsShown(after.withoutRelatives()) {
-		if !slices.ContainsFunc(opened, func(listed answer.Difference) bool { return listed.Key == d.Key }) {
+		if g.eases(d) && !slices.ContainsFunc(opened, func(listed answer.Difference) bool { return listed.Key == d.Key }) {
 			opened = append(opened, d)
 		}
 	}
 	return opened
 }
 
+// eases reports whether a fact's value becomes less cautious.
+func (g *Group) eases(d answer.Difference) bool {
+	rule, now, then := g.policy.Rule(d.Thing, d.Attribute), d.Now, d.Draft
+	return restricts(rule, now.Value, then.Value) || then.Value.Kind == record.Withdrawn && warnsOrLimits(rule, now.Value) || now.Hazard && !then.Hazard
+}
+
 func (g *Group) openedAsShown(after *Group) (opened []answer.Difference) {
 	had := g.Attributes()
 	for d := range g.Differences(after) {
 		now, then := d.Now, d.Draft
-		rule := g.policy.Rule(d.Thing, d.Attribute)
-		eased := restricts(rule, now.Value, then.Value) || then.Value.Kind == record.Withdrawn && warnsOrLimits(rule, now.Value)
-		if _, own := slices.BinarySearch(had, d.Attribute); own && (eased || now.Hazard && !then.Hazard || !now.Clear && then.Clear || now.Queued && !then.Queued && !then.Hazard) {
+		if _, own := slices.BinarySearch(had, d.Attribute); own && (g.eases(d) || !now.Clear && then.Clear || now.Queued && !then.Queued && !then.Hazard) {
 			opened = append(opened, d)
 		}
 	}

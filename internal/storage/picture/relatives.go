@@ -266,37 +266,3 @@ func (g *Group) allKin(yield func(*Member) bool) {
 		}
 	}
 }
-
-// coverage returns nil for an id that is no part and no whole, and has no suspended link.
-func (g *Group) coverage(b *workspace) *sameas.Coverage {
-	signed := g.graph.Signed(g.place)
-	if signed == g.joint && !slices.ContainsFunc(g.relatives(), func(r relative) bool { return r.Linked }) {
-		return nil
-	}
-	c := &sameas.Coverage{Suspended: signed != g.joint, HomeOnly: g.isPartedInSecret()}
-	owned := func(ids sameas.Set, attributes []string) (own []string) {
-		for _, attribute := range attributes {
-			if g.poolAlone(b, ids, attribute); len(b.entry.Claims) > 0 {
-				own = append(own, record.Fold(attribute))
-			}
-		}
-		return own
-	}
-	c.Own = owned(g.joint, g.Attributes())
-	for place := range signed.All {
-		if ids := g.graph.Joint(place); ids.First() == place && place < g.joint.First() {
-			c.InParts = append(c.InParts, owned(ids, g.attributes(signed))...)
-		}
-	}
-	for _, r := range g.relatives() {
-		for i := 0; r.Counted && i < len(r.facts); i++ {
-			c.InParts, c.HomeOnly = append(c.InParts, record.Fold(r.facts[i].attribute)), c.HomeOnly || r.facts[i].HomeOnly
-		}
-	}
-	slices.Sort(c.InParts)
-	c.InParts = slices.Compact(c.InParts)
-	return c
-}
-
-// Coverage returns that of the row's thing, or nil.
-func (r Row) Coverage() *sameas.Coverage { return r.view.memoOf(r.key.Thing).Coverage }

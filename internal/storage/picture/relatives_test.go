@@ -106,7 +106,8 @@ func (s *partStory) check(ids []string) {
 	}
 	for id, isCounted := range counted {
 		inParts := slices.ContainsFunc(slices.Collect(maps.Keys(s.last)), func(part string) bool { return s.isPartOf(part, id) })
-		if isCounted != (s.last[id] != "" && !inParts) {
+		closedInParts := slices.ContainsFunc(slices.Collect(maps.Keys(s.last)), func(part string) bool { return s.isPartOf(part, id) && s.last[part] == "closed" })
+		if isCounted != (s.last[id] != "" && !inParts || s.last[id] == "closed" && !closedInParts) {
 			s.Errorf("totals count %s: %t", id, isCounted)
 		}
 	}

@@ -10,8 +10,9 @@ import (
 	"example.org/entente/internal/model/treaty"
 )
 
-func (s *saga) noteDepth(network int, id string) *record.Record {
-	return s.add(network, "gauge", 3, record.Record{Thing: id, Attribute: "water_depth_cm", Value: valueFor(5)})
+// noteDepth has the third network report on another attribute.
+func (s *saga) noteDepth(id string) *record.Record {
+	return s.add(2, "gauge", 3, record.Record{Thing: id, Attribute: "water_depth_cm", Value: valueFor(5)})
 }
 
 func TestAMemberThatHasNotSignedLiftsNoClosureAndIsNamed(t *testing.T) {
@@ -20,7 +21,7 @@ func TestAMemberThatHasNotSignedLiftsNoClosureAndIsNamed(t *testing.T) {
 	s.say(0, idA, "open")
 	s.link("duty", "same", idA, idB, 0, 1)
 	s.say(1, idB, "closed")
-	s.noteDepth(2, idA)
+	s.noteDepth(idA)
 	s.shows(idA, "closed", true)
 	if v, pair := s.read(idA), s.group(idA).Pairs()[0]; !strings.Contains(v.Sentence, "signature of ormond") || !slices.Equal(pair.Awaited, []string{"ormond"}) || len(v.Inputs) != 2 {
 		t.Errorf("the pair is %+v, and the fact %+v", pair, v)
@@ -51,7 +52,7 @@ func TestNoReportOfAMemberThatHasNotSignedEasesAnID(t *testing.T) {
 		for _, id := range ids[:2] {
 			before[id] = s.read(id).Value
 		}
-		s.noteDepth(2, pick(random, ids[:2]...)).Attribute = "wind"
+		s.noteDepth(pick(random, ids[:2]...)).Attribute = "wind"
 		for range 2 {
 			for id, was := range before {
 				if now := s.read(id); s.ease(now.Value) > s.ease(was) {
@@ -73,7 +74,7 @@ func TestARulingSuspendsNoLinkAndNorDoesAMemberThatCannotSign(t *testing.T) {
 		t.Error("a ruling has suspended the link")
 	}
 	s.treaties[0].Member("ormond").Levels = []treaty.Level{{Name: treaty.ExampleLevel("ormond", 3)}}
-	if s.noteDepth(2, idA); s.group(idA).SameAs() == nil {
+	if s.noteDepth(idA); s.group(idA).SameAs() == nil {
 		t.Error("a member with no level that may sign has suspended the link")
 	}
 }
@@ -85,9 +86,9 @@ func TestTotalsHaveOneUnsettledThingForASuspendedLink(t *testing.T) {
 	s.link("duty", "same", idA, idB, 0, 1)
 	s.say(0, idA, 600)
 	s.say(1, idB, 600)
-	s.noteDepth(2, idB)
+	s.noteDepth(idB)
 	first, second := s.group(idA).coverage(b), s.group(idB).coverage(b)
-	if asked := []string{"free_beds"}; first == nil || !first.Counts(asked) || !first.Suspended || second.Counts(asked) {
+	if asked := []string{"free_beds"}; first == nil || !first.Counts(asked) || first.Settles("free_beds") || second.Counts(asked) {
 		t.Errorf("the ids have %+v and %+v", first, second)
 	}
 }
@@ -105,8 +106,28 @@ func TestAHomeOnlyReportThatSuspendsALinkLeavesTheDigestAndIsMarked(t *testing.T
 	s.link("duty", "same", idA, idB, 0, 1)
 	s.say(1, idB, "open")
 	abroad := totals()
-	s.noteDepth(2, idA).HomeOnly = true
+	s.noteDepth(idA).HomeOnly = true
 	if s.shows(idA, "open", true); totals() != abroad || !s.read(idA).HomeOnly || !s.read(idB).HomeOnly {
 		t.Errorf("the totals went from %+v to %+v, and the fact is %+v", abroad, totals(), s.read(idA).Summary)
+	}
+}
+
+func TestTotalsCallOnlyOneIDOfAProposedPairSettled(t *testing.T) {
+	t.Parallel()
+	s, b := newSaga(t, "free_beds"), takeFrom(&poolingWorkspaces)
+	defer poolingWorkspaces.GiveBack(b)
+	settled := func() (n int) {
+		for _, id := range []string{idA, idB} {
+			n += count(s.group(id).coverage(b).Counts(nil) && s.group(id).coverage(b).Settles("free_beds"))
+		}
+		return n
+	}
+	s.say(0, idA, 600)
+	s.say(1, idB, 600)
+	if s.link("duty", "same", idA, idB, 0); settled() != 1 {
+		t.Errorf("of a proposed pair %d are settled", settled())
+	}
+	if s.link("duty", "apart", idA, idB, 1); settled() != 2 {
+		t.Errorf("of a disputed pair %d are settled", settled())
 	}
 }
