@@ -79,12 +79,30 @@ func (p *partition) rebuild(generation uint64, origin string, old []*layer) erro
 	if err == nil && had != want {
 		err = fmt.Errorf("%w: the claims of %s", ErrWrong, origin)
 	}
+	var labelled, relabelled uint64
+	if err == nil {
+		labelled, err = sumOfLabels(old)
+	}
+	if err == nil {
+		relabelled, err = sumOfLabels(fresh)
+	}
 	if err != nil {
 		release(fresh)
 		return err
 	}
-	for _, l := range fresh {
-		l.Serial = lastSerial(old)
+	for i := 0; labelled == relabelled && i < len(fresh); i++ { // or else whoever has the old labels must hear of them
+		fresh[i].Serial = lastSerial(old)
 	}
 	return p.replace(generation, old, fresh, true)
+}
+
+func sumOfLabels(layers []*layer) (sum uint64, _ error) {
+	for _, l := range layers {
+		label, err := l.Label()
+		if err != nil {
+			return 0, err
+		}
+		sum += label
+	}
+	return sum, nil
 }

@@ -38,9 +38,9 @@ func (p *Partition) Print() (hashes Print) {
 	p.mu.Unlock()
 	defer release(layers)
 	g, labelled := &d.Groups, d.Groups.Some && !slices.ContainsFunc(layers, isUnchecked)
-	for i := 0; labelled && i < len(layers); i++ {
-		label, err := layers[i].Label()
-		labels, whole = labels+label, whole && err == nil
+	if labelled {
+		sum, err := sumOfLabels(layers)
+		labels, whole = labels+sum, whole && err == nil
 	}
 	if !whole {
 		return Print{}

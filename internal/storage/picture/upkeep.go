@@ -152,7 +152,7 @@ func (p *partition) merge(generation uint64, layers []*layer) error {
 	}}, false)
 }
 
-// replace puts layers in the place of others that hold the same. The caller has the turn to tend.
+// replace puts layers in the place of others that hold the same. Those with no serial get the next. The caller has the turn to tend.
 // A layer that was rebuilt may have an old one's bytes, but no longer the neighbour whose claims that one's cold maps relied on.
 func (p *partition) replace(generation uint64, old, fresh []*layer, rebuilt bool) error {
 	p.mu.Lock()
@@ -160,6 +160,12 @@ func (p *partition) replace(generation uint64, old, fresh []*layer, rebuilt bool
 		p.mu.Unlock()
 		release(fresh)
 		return errReset
+	}
+	for _, l := range fresh {
+		if l.Serial == 0 {
+			p.serial++
+			l.Serial = p.serial
+		}
 	}
 	p.layers = append(slices.DeleteFunc(slices.Clone(p.layers), func(l *layer) bool { return slices.Contains(old, l) }), fresh...)
 	var void []*run.Run
