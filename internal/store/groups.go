@@ -63,6 +63,9 @@ func (q Query[Req, Resp]) runGrouped(ctx context.Context, s *Store, l layout, re
 		for _, p := range beside {
 			near[p] = true
 		}
+		if s.Losses.Suspects(beside) {
+			unconfirm(shards)
+		}
 		if !req.Stale && len(beside) > 0 {
 			if unconfirmed, err := s.barrier.BeginRead(ctx, l, beside, req.Insist); err != nil {
 				return nil, err
@@ -105,20 +108,21 @@ func IsNear(ctx context.Context, p record.Partition) bool {
 }
 
 // ForGroups is Continue, but for the partitions that are near. This store answers for those if it can, with no barrier.
-func (q Query[Req, Resp]) ForGroups(ctx context.Context, s *Store, began Freshness, parts []record.Partition, req Req) ([]Resp, error) {
-	var responses []Resp
+// If any response is unconfirmed, so is every row that comes to rest on it.
+func (q Query[Req, Resp]) ForGroups(ctx context.Context, s *Store, began Freshness, parts []record.Partition, req Req) (responses []Resp, unconfirmed bool, _ error) {
 	if here := slices.DeleteFunc(slices.Clone(parts), func(p record.Partition) bool { return !IsNear(ctx, p) }); len(here) > 0 {
 		reply, err := q.answerer(s)(ctx, queryRequest[Req]{Partitions: here, Stale: true, Policy: began.PolicyVersion, Request: req})
 		if err == nil && len(reply.Unready) == 0 && (cutOf(ctx) == nil || reply.Policy == began.PolicyVersion) {
+			unconfirmed = reply.Unconfirmed
 			responses, parts = append(responses, reply.Response), slices.DeleteFunc(slices.Clone(parts), func(p record.Partition) bool { return IsNear(ctx, p) })
 		}
 	}
 	if len(parts) == 0 {
-		return responses, nil
+		return responses, unconfirmed, nil
 	}
 	far, fresh, err := q.Continue(ctx, s, began, parts, req)
 	if err == nil && cutOf(ctx) != nil && fresh.PolicyVersion != began.PolicyVersion {
 		err = fmt.Errorf("%w: another store has judged its groups under another policy", rpc.ErrUnavailable)
 	}
-	return append(responses, far...), err
+	return append(responses, far...), unconfirmed || fresh.Unconfirmed, err
 }

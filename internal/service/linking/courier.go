@@ -35,6 +35,8 @@ type source struct {
 	// Every copy but those is as new as the mark, and is just what the partition had at the version, unless that is zero.
 	mark    picture.Watermark
 	version uint64
+	// They came from a replica that may have forgotten reports, so every round asks again.
+	unconfirmed bool
 }
 
 var keySeed = maphash.MakeSeed()
@@ -88,6 +90,16 @@ func (c *courier) watching() (ids int) {
 		ids += c.sources[p].watches.count
 	}
 	return ids
+}
+
+// unconfirmed reports whether some copies are.
+func (c *courier) unconfirmed() bool {
+	for p := range c.sources {
+		if s := &c.sources[p]; s.unconfirmed && s.watches.count > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // A mention is of an id's copy in one of the store's partitions.
@@ -152,7 +164,7 @@ func (c *courier) order(needs *[record.Partitions]picture.Needs) {
 		return nil
 	}, func(s *source, m mention) {
 		if s.watches.count == 0 {
-			s.mark = unwatched
+			s.mark, s.unconfirmed = unwatched, false
 		}
 		s.watch(keyOf(m.id), m.label, m.holder)
 		s.wanted = append(s.wanted, m.id)
@@ -175,7 +187,7 @@ func (c *courier) follow(ctx context.Context, r *round, isDue func(p record.Part
 	const largeAtOnce = 32
 	asked, large := byPartition[labelsAsk]{}, 0
 	for _, p := range record.AllPartitions() {
-		if s := &c.sources[p]; s.watches.count > 0 && s.mark != unwatched && !r.passesOver(p) && isDue(p, s.version) {
+		if s := &c.sources[p]; s.watches.count > 0 && s.mark != unwatched && !r.passesOver(p) && (s.unconfirmed || isDue(p, s.version)) {
 			if asked[p] = (labelsAsk{c.cargo, s.mark}); s.mark.Life == 0 || r.near[p] {
 				large++
 			}
@@ -203,7 +215,7 @@ func (c *courier) wanting() (ids int) {
 }
 
 func (c *courier) followSome(ctx context.Context, r *round, asked byPartition[labelsAsk]) error {
-	replies, err := askFor(ctx, r, c.cargo, labelsQuery, asked)
+	replies, unconfirmed, err := askFor(ctx, r, c.cargo, labelsQuery, asked)
 	if err != nil || len(replies) == 0 {
 		return err
 	}
@@ -217,6 +229,7 @@ func (c *courier) followSome(ctx context.Context, r *round, asked byPartition[la
 			return err
 		}
 		s.mark, s.version = now.Next, r.versionOf(c.cargo, &now)
+		s.unconfirmed = unconfirmed
 		return nil
 	})
 }

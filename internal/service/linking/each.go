@@ -101,14 +101,14 @@ func eachPartition[Q, A any](name string, answer func(context.Context, store.Sha
 }
 
 // ask puts a round's question to each of its partitions. Other stores must bear out the points with which the list began.
-func ask[Q, A any](ctx context.Context, s *store.Store, q store.Query[byPartition[Q], byPartition[A]], began answer.Freshness, asked byPartition[Q]) (byPartition[A], error) {
+func ask[Q, A any](ctx context.Context, s *store.Store, q store.Query[byPartition[Q], byPartition[A]], began answer.Freshness, asked byPartition[Q]) (_ byPartition[A], unconfirmed bool, _ error) {
 	if len(asked) == 0 || ctx.Err() != nil {
-		return nil, ctx.Err()
+		return nil, false, ctx.Err()
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute) // a round outlasts its reader, and the callee may have many hosts to judge
 	defer cancel()
-	replies, err := q.ForGroups(ctx, s, began, asked.partitions(), asked)
-	return joined(replies), err
+	replies, unconfirmed, err := q.ForGroups(ctx, s, began, asked.partitions(), asked)
+	return joined(replies), unconfirmed, err
 }
 
 func (all byPartition[T]) partitions() []record.Partition { return slices.Sorted(maps.Keys(all)) }

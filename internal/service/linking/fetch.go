@@ -45,7 +45,7 @@ func (c *courier) fetch(ctx context.Context, r *round) error {
 			d = new(delivery)
 			continue
 		}
-		replies, err := askFor(ctx, r, c.cargo, packQuery, asked)
+		replies, unconfirmed, err := askFor(ctx, r, c.cargo, packQuery, asked)
 		if err != nil {
 			return err
 		}
@@ -56,6 +56,7 @@ func (c *courier) fetch(ctx context.Context, r *round) error {
 			}
 			d.batches[p], d.ids[p], d.bytes = append(d.batches[p], reply.Batch), d.ids[p]+len(reply.Batch.Copies), d.bytes+reply.Batch.Size()
 			c.sources[p].fetchedAt(reply.At.Next, r.versionOf(c.cargo, &reply.At))
+			c.sources[p].unconfirmed = c.sources[p].unconfirmed || unconfirmed
 		}
 	}
 }

@@ -24,7 +24,6 @@ type vetting struct {
 	news   [record.Partitions]bool              // the twinTable has yet to hear of those
 	times  uint64                               // how often there has been news
 	some   bool                                 // some partition has twins
-	groups bool                                 // or any group
 }
 
 // Hold implements store.Groups.
@@ -139,7 +138,7 @@ func (v *vetting) learn(versions *[record.Partitions]version) {
 		if now.Picture != 0 && now.Twins != v.twins[p] {
 			v.twins[p], v.news[p], v.times = now.Twins, true, v.times+1
 		}
-		v.some, v.groups = v.some || now.Twins != 0, v.groups || now.hasGroups()
+		v.some = v.some || now.Twins != 0
 	}
 }
 
@@ -147,12 +146,6 @@ func (v *vetting) anyTwins() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.some
-}
-
-func (v *vetting) anyGroups() bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.groups
 }
 
 func (v *vetting) learnt() uint64 {

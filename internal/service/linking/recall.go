@@ -102,7 +102,7 @@ func (s *Service) recall(ctx context.Context, shards []store.Shard, marks []pict
 		for _, p := range parts {
 			asked[p] = since
 		}
-		replies, err := ask(ctx, s.store, s.hazardsQuery(), began, asked)
+		replies, _, err := ask(ctx, s.store, s.hazardsQuery(), began, asked)
 		if err != nil {
 			return err
 		}

@@ -31,6 +31,8 @@ type round struct {
 	asked  []record.Partition
 	memory int64
 	digest uint64 // its cut's, once it has begun
+
+	unconfirmed bool // some guests or twins were, while it judged
 }
 
 func (s *Service) newRound(ctx context.Context, shards []store.Shard, c cut) *round {
@@ -81,7 +83,7 @@ func (r *round) versionOf(cargo picture.Cargo, at *picture.Labels) uint64 {
 }
 
 // askFor puts a question about some cargo to each of its partitions. A store that is asked for rows first judges its hosts.
-func askFor[Q, A any](ctx context.Context, r *round, cargo picture.Cargo, q store.Query[byPartition[Q], byPartition[A]], asked byPartition[Q]) (byPartition[A], error) {
+func askFor[Q, A any](ctx context.Context, r *round, cargo picture.Cargo, q store.Query[byPartition[Q], byPartition[A]], asked byPartition[Q]) (_ byPartition[A], unconfirmed bool, _ error) {
 	if cargo == picture.HostRows && len(asked) > 0 {
 		c := r.cut
 		c.HostsOnly = true
@@ -102,6 +104,9 @@ func (s *Service) catchUp(ctx context.Context, shards []store.Shard, c cut, h *h
 		err = r.err
 	case <-ctx.Done():
 		err = ctx.Err()
+	}
+	for i := 0; err == nil && r.unconfirmed && i < len(shards); i++ {
+		shards[i].Picture.Unconfirm()
 	}
 	for i := 0; err == nil && !c.HostsOnly && i < len(shards); i++ {
 		if p := shards[i].Partition; h[p] != s.twins.stirs[p]+1 {
@@ -206,6 +211,7 @@ func (s *Service) judgeHosts(ctx context.Context, r *round) error {
 // pass makes one over some partitions' groups, and fetches the claims that they lack. Its caller has the turn for those.
 func (s *Service) pass(ctx context.Context, r *round, parts []record.Partition, order picture.Order) (*[record.Partitions]picture.Needs, error) {
 	needs := new([record.Partitions]picture.Needs)
+	r.unconfirmed = r.unconfirmed || s.twins.unconfirmed() || s.claims.unconfirmed() || order.Cargo == picture.HostRows && s.rows.unconfirmed()
 	order.Near = r.isNear
 	order.Twins, order.AtLeisure = s.twins.lookup(), r.AtLeisure
 	err := inTeam(func(_ int, p record.Partition) (err error) {

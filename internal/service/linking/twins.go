@@ -22,6 +22,8 @@ type twinsOfPartition struct {
 	Names  map[string][]string // with their odd spellings
 	Digest uint64
 	due    bool // they may be newer than any cut says; see vetting
+	// They came from a replica that may have forgotten some, so every round asks again.
+	unconfirmed bool
 }
 
 // lookup returns the twins as they are now.
@@ -36,22 +38,27 @@ func (t *twinTable) lookup() picture.Twins {
 	}
 }
 
+func (t *twinTable) unconfirmed() bool {
+	return slices.ContainsFunc(t.parts[:], func(part twinsOfPartition) bool { return part.unconfirmed })
+}
+
 // followTwins brings the table up to a round's cut, and tells the store's partitions what has changed.
 func (s *Service) followTwins(ctx context.Context, r *round) error {
 	t, asked := &s.twins, byPartition[struct{}]{}
 	for p, v := range r.Versions {
 		part := &t.parts[p]
-		if part.due = s.vetting.takeNews(p) || part.due; !r.passesOver(record.Partition(p)) && (part.due || v.Picture != 0 && v.Twins != part.Digest) {
+		if part.due = s.vetting.takeNews(p) || part.due; !r.passesOver(record.Partition(p)) && (part.due || part.unconfirmed || v.Picture != 0 && v.Twins != part.Digest) {
 			asked[record.Partition(p)] = struct{}{}
 		}
 	}
-	replies, err := ask(ctx, s.store, s.twinsQuery(), r.Began, asked)
+	replies, unconfirmed, err := ask(ctx, s.store, s.twinsQuery(), r.Began, asked)
 	if err != nil {
 		return err
 	}
 	var changed []string
 	for p, now := range replies {
 		changed = appendChanged(appendChanged(changed, now.Names, t.parts[p].Names), t.parts[p].Names, now.Names)
+		now.unconfirmed = unconfirmed
 		t.names, t.parts[p] = t.names+len(now.Names)-len(t.parts[p].Names), now
 	}
 	if changed != nil {

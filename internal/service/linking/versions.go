@@ -92,15 +92,14 @@ func (s *Service) versions(ctx context.Context, parts []record.Partition, stale 
 	return before.versions, before, err
 }
 
-// MovedSince reports whether some things are grouped, and any partition may have changed since a prelude of them all.
+// HasGroups reports whether some things were linked, or had twins.
+func (p Prelude) HasGroups() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(p.versions)), version.hasGroups)
+}
+
+// MovedSince reports whether any partition may have changed since a prelude of them all.
 // If not, the rows that were read in between are those of exactly the records that were held then.
 func (s *Service) MovedSince(ctx context.Context, before Prelude, stale bool) (bool, error) {
-	grouped := func(all byPartition[version]) bool {
-		return slices.ContainsFunc(slices.Collect(maps.Values(all)), version.hasGroups)
-	}
-	if !grouped(before.versions) && !s.vetting.anyGroups() {
-		return false, nil
-	}
 	now, _, err := s.versions(ctx, nil, stale)
 	return len(now) < record.Partitions || !maps.EqualFunc(now, before.versions, version.holdsTheSame), err
 }

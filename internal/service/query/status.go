@@ -28,9 +28,11 @@ func (r *Reader) Status(ctx context.Context, req StatusRequest) (answer.Status, 
 	if err != nil {
 		return answer.Status{}, err
 	}
-	moved, err := r.Links.MovedSince(ctx, before, req.Stale)
-	if err != nil {
-		return answer.Status{}, err
+	moved := false
+	if before.HasGroups() || t.Grouped { // or else each partition's rows rest on its own records alone
+		if moved, err = r.Links.MovedSince(ctx, before, req.Stale); err != nil {
+			return answer.Status{}, err
+		}
 	}
 	if terms := r.store.Policy().Treaty; terms != nil {
 		for _, m := range terms.Members {
@@ -52,6 +54,7 @@ type tally struct {
 	Holdings     record.Sum
 	Picture      picture.Totals
 	Exact        record.Sum // see store.Verdicts
+	Grouped      bool       // some rows may be those of linked ids or twins
 }
 
 func (t *tally) add(u tally) {
@@ -59,6 +62,7 @@ func (t *tally) add(u tally) {
 		t.Observations[origin] += n
 	}
 	t.Holdings, t.Picture, t.Exact = t.Holdings.Plus(u.Holdings), t.Picture.Plus(u.Picture), t.Exact.Plus(u.Exact)
+	t.Grouped = t.Grouped || u.Grouped
 }
 
 // inAnyOrder has each call of a survey take the partitions in an order of its own. Calls that share
@@ -81,7 +85,7 @@ var statusQuery = inAnyOrder(newSurvey("status",
 			if err != nil {
 				return sum, err
 			}
-			sum.add(tally{counts, holdings, verdicts.Totals, verdicts.Exact})
+			sum.add(tally{counts, holdings, verdicts.Totals, verdicts.Exact, shard.Picture.MayHaveGroups()})
 		}
 		return sum, nil
 	},
