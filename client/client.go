@@ -38,6 +38,7 @@ type Config struct {
 	CA    []byte // PEM; when set, the only authority trusted for https
 
 	// Timeout bounds a call with all its retries, from when it began or its bytes last moved. The default is 30 seconds.
+	// A store sends a few bytes every two seconds while its work on a list moves on, so use the context to bound that.
 	Timeout time.Duration
 	// Transport, when set, carries every call in place of the client's own connections.
 	Transport http.RoundTripper
@@ -204,6 +205,9 @@ func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) 
 	if r.streamed {
 		header["Accept-Encoding"] = []string{"gzip"}
 	}
+	if r.body == nil || r.contentType == "application/json" { // a batch waits for no list, and a device pays for every byte
+		header["Accept"] = acceptEnclosed
+	}
 	if r.made != "" {
 		header.Set(answer.MadeHeader, r.made)
 	}
@@ -213,6 +217,9 @@ func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) 
 		req.Body, req.ContentLength = r.open(), int64(len(r.body))
 	}
 	resp, err := c.transport.RoundTrip(req)
+	if err == nil {
+		resp, err = awaitEnclosed(resp, r.progress)
+	}
 	if err != nil {
 		return reply{}, fmt.Errorf("reach %s: %w", s.url, err)
 	}

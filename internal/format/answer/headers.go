@@ -14,3 +14,7 @@ const StaleHeader = "Entente-Stale"
 
 // MadeHeader says when a request that replaces some state was first made, on the network's timeline.
 const MadeHeader = "Entente-Made-At"
+
+// EnclosedType is that of a 202 whose body has an empty line whenever the work on a slow list has moved on, and then the
+// whole answer, with its status and headers. Only a caller that names it in Accept gets one.
+const EnclosedType = "application/http"

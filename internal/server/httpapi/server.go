@@ -185,6 +185,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	start := time.Now()
+	w, r, end := keepWaiting(w, r)
+	defer end()
 	x, r := s.connections.exchange(w, r)
 	defer x.end()
 	r, err := withOrigin(r)

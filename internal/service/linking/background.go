@@ -7,6 +7,7 @@ import (
 	"example.org/entente/internal/cluster/judging"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/progress"
 	"example.org/entente/internal/store"
 )
 
@@ -78,7 +79,7 @@ func (s *Service) judgeWhatIsDue(ctx context.Context) error {
 	}
 	arrived := store.Arrived(s.store)
 	s.unfinished.Store(true)
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
+	ctx, cancel := progress.WithPatience(ctx, patience)
 	defer cancel()
 	go s.endAtMerge(ctx, cancel)
 	ctx, _, err := s.Grouped(context.WithValue(ctx, leisureKey{}, true), nil, false)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/progress"
 	"example.org/entente/internal/storage/picture"
 )
 
@@ -15,6 +16,7 @@ import (
 type courier struct {
 	cargo   picture.Cargo
 	turn    turn
+	meter   progress.Meter // of whoever has that
 	homes   [record.Partitions]home
 	sources [record.Partitions]source
 }
@@ -120,7 +122,10 @@ func (all *bySource) add(m mention) {
 // shuffle has some workers find mentions in each of the store's partitions, and then gives each source its own.
 func (c *courier) shuffle(find func(p record.Partition, found *bySource) error, take func(*source, mention)) error {
 	found := make([]bySource, workers())
-	err := inTeam(func(worker int, p record.Partition) error { return find(p, &found[worker]) })
+	err := inTeam(func(worker int, p record.Partition) error {
+		defer c.meter.Step()
+		return find(p, &found[worker])
+	})
 	_ = inTeam(func(_ int, p record.Partition) error {
 		for i := range found {
 			for _, m := range found[i][p] {
@@ -215,7 +220,7 @@ func (c *courier) wanting() (ids int) {
 }
 
 func (c *courier) followSome(ctx context.Context, r *round, asked byPartition[labelsAsk]) error {
-	replies, unconfirmed, err := askFor(ctx, r, c.cargo, labelsQuery, asked)
+	replies, unconfirmed, err := askFor(ctx, r, c, labelsQuery, asked)
 	if err != nil || len(replies) == 0 {
 		return err
 	}

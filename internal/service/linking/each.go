@@ -15,6 +15,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/progress"
 	"example.org/entente/internal/store"
 )
 
@@ -89,6 +90,7 @@ func eachPartition[Q, A any](name string, answer func(context.Context, store.Sha
 			for _, shard := range shards {
 				g.Go(host.Contained(func() error {
 					a, err := answer(ctx, shard, asked[shard.Partition])
+					progress.Of(ctx).Step()
 					mu.Lock()
 					defer mu.Unlock()
 					answers[shard.Partition] = a
@@ -100,14 +102,20 @@ func eachPartition[Q, A any](name string, answer func(context.Context, store.Sha
 	}
 }
 
+// patience is how long work that outlasts its reader, or has none, waits for a step.
+const patience = 2 * time.Minute
+
 // ask puts a round's question to each of its partitions. Other stores must bear out the points with which the list began.
 func ask[Q, A any](ctx context.Context, s *store.Store, q store.Query[byPartition[Q], byPartition[A]], began answer.Freshness, asked byPartition[Q]) (_ byPartition[A], unconfirmed bool, _ error) {
 	if len(asked) == 0 || ctx.Err() != nil {
 		return nil, false, ctx.Err()
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute) // a round outlasts its reader, and the callee may have many hosts to judge
+	ctx, cancel := progress.WithPatience(ctx, patience)
 	defer cancel()
 	replies, unconfirmed, err := q.ForGroups(ctx, s, began, asked.partitions(), asked)
+	if err == nil {
+		progress.Of(ctx).Step()
+	}
 	return joined(replies), unconfirmed, err
 }
 

@@ -45,7 +45,7 @@ func (c *courier) fetch(ctx context.Context, r *round) error {
 			d = new(delivery)
 			continue
 		}
-		replies, unconfirmed, err := askFor(ctx, r, c.cargo, packQuery, asked)
+		replies, unconfirmed, err := askFor(ctx, r, c, packQuery, asked)
 		if err != nil {
 			return err
 		}
@@ -130,6 +130,7 @@ func (c *courier) deliver(d *delivery) error {
 		if h.adopted = false; h.Partition != nil && adopted { // unless it takes them, its labels must be read again
 			unwanted[p], err = h.Receive(h.generation, c.cargo, copies)
 			h.adopted = err == nil
+			c.meter.Step()
 			return err
 		}
 		for _, m := range copies {

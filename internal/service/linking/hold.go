@@ -9,6 +9,7 @@ import (
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/progress"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
 )
@@ -18,12 +19,12 @@ import (
 
 // A vetting is what a store has learnt by that.
 type vetting struct {
-	mu     sync.Mutex
-	marks  [record.Partitions]picture.Watermark // the twins of all earlier rows have been asked after
-	twins  [record.Partitions]uint64            // as in a version
-	news   [record.Partitions]bool              // the twinTable has yet to hear of those
-	times  uint64                               // how often there has been news
-	some   bool                                 // some partition has twins
+	mu    sync.Mutex
+	marks [record.Partitions]picture.Watermark // the twins of all earlier rows have been asked after
+	twins [record.Partitions]uint64            // as in a version
+	news  [record.Partitions]bool              // the twinTable has yet to hear of those
+	times uint64                               // how often there has been news
+	some  bool                                 // some partition has twins
 }
 
 // Hold implements store.Groups.
@@ -70,6 +71,7 @@ func (s *Service) vet(ctx context.Context, c *cut, shards []store.Shard, prepare
 	g, touched := workGroup(), make([]picture.Labels, len(shards))
 	for i, shard := range shards {
 		g.Go(host.Contained(func() (err error) {
+			defer progress.Of(ctx).Step()
 			prepare(shard.Picture)
 			if c.Versions[shard.Partition], err = s.versionOf(ctx, shard); c.Versions[shard.Partition].Odd {
 				touched[i] = shard.Picture.OddSince(s.vetting.mark(shard.Partition))

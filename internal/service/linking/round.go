@@ -13,6 +13,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/progress"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
@@ -25,19 +26,19 @@ type round struct {
 	audience
 	store  *store.Store
 	policy *verdict.Policy
-	cuts   []uint64                              // the ids of those that it stands for
 	held   [record.Partitions]*picture.Partition // reads of the store's partitions, under that policy
 	near   [record.Partitions]bool               // those that have passed its readers' barriers
 	asked  []record.Partition
 	memory int64
 	digest uint64 // its cut's, once it has begun
 
+	lacked      lacked
 	unconfirmed bool // some guests or twins were, while it judged
 }
 
 func (s *Service) newRound(ctx context.Context, shards []store.Shard, c cut) *round {
 	first := shards[0].Picture
-	r := &round{cut: c, store: s.store, policy: first.Policy(), cuts: []uint64{c.ID}, memory: shards[0].Memory()}
+	r := &round{cut: c, store: s.store, policy: first.Policy(), memory: shards[0].Memory()}
 	r.Began.PolicyVersion = r.policy.Version
 	for _, p := range record.AllPartitions() {
 		if _, ready := store.HeldShard(s.store, p); ready {
@@ -82,14 +83,14 @@ func (r *round) versionOf(cargo picture.Cargo, at *picture.Labels) uint64 {
 	return r.digest
 }
 
-// askFor puts a question about some cargo to each of its partitions. A store that is asked for rows first judges its hosts.
-func askFor[Q, A any](ctx context.Context, r *round, cargo picture.Cargo, q store.Query[byPartition[Q], byPartition[A]], asked byPartition[Q]) (_ byPartition[A], unconfirmed bool, _ error) {
-	if cargo == picture.HostRows && len(asked) > 0 {
+// askFor puts a courier's question to each of its partitions. A store that is asked for rows first judges its hosts.
+func askFor[Q, A any](ctx context.Context, r *round, by *courier, q store.Query[byPartition[Q], byPartition[A]], asked byPartition[Q]) (_ byPartition[A], unconfirmed bool, _ error) {
+	if by.cargo == picture.HostRows && len(asked) > 0 {
 		c := r.cut
 		c.HostsOnly = true
 		ctx = store.WithCut(ctx, wire.MustMarshal(&c))
 	}
-	return ask(ctx, r.store, q, r.Began, asked)
+	return ask(progress.With(ctx, &by.meter), r.store, q, r.Began, asked)
 }
 
 // errFormerPolicy has a read begin again. Reads under two policies would otherwise take turns at judging many groups.
@@ -99,6 +100,11 @@ var errFormerPolicy = fmt.Errorf("%w: the policy has changed since the read bega
 func (s *Service) catchUp(ctx context.Context, shards []store.Shard, c cut, h *holding) (fresh []store.Shard, err error) {
 	r := s.join(ctx, s.newRound(ctx, shards, c))
 	defer s.queue.leave(r)
+	progress.Of(ctx).Step() // it has passed its barriers
+	defer progress.Of(ctx).Follow(&s.claims.meter)()
+	if !c.HostsOnly { // or two stores that wait for each other's hosts would each take the other's waiting for work
+		defer progress.Of(ctx).Follow(&s.rows.meter)()
+	}
 	select {
 	case <-r.ended: // it has the turn for claims, unless it has failed
 		err = r.err
@@ -118,7 +124,7 @@ func (s *Service) catchUp(ctx context.Context, shards []store.Shard, c cut, h *h
 
 // play takes a round's steps, unless its readers leave before it has its turns. No other round comes between them, but one for hosts only.
 func (s *Service) play(ctx context.Context, r *round) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(progress.With(ctx, &s.claims.meter))
 	defer cancel()
 	defer context.AfterFunc(s.life, cancel)()
 	var began, judged time.Time
@@ -143,7 +149,7 @@ func (s *Service) play(ctx context.Context, r *round) {
 		})
 	}
 	if !began.IsZero() && time.Since(began) > time.Second {
-		s.store.Log.Info("judged linked ids for lists", "hosts", judged.Sub(began).Round(time.Millisecond), "others", time.Since(judged).Round(time.Millisecond), "lists", len(r.cuts), "error", err)
+		s.store.Log.Info("judged linked ids for lists", "hosts", judged.Sub(began).Round(time.Millisecond), "others", time.Since(judged).Round(time.Millisecond), "lists", len(r.IDs), "error", err)
 	}
 	if !ended {
 		r.end(err)
@@ -157,6 +163,7 @@ func (s *Service) inTurn(ctx context.Context, c *courier, work func() error) err
 		return err
 	}
 	defer done()
+	c.meter.Step()
 	if err = host.Contain(work); errors.Is(err, host.ErrPanicked) {
 		c.homes, c.sources = [record.Partitions]home{}, [record.Partitions]source{}
 	}
@@ -189,7 +196,7 @@ func (s *Service) judgeHosts(ctx context.Context, r *round) error {
 	if err != nil {
 		return err
 	}
-	again := !slices.ContainsFunc(r.cuts, func(id uint64) bool { return !s.followed.has(id, r.Began.PolicyVersion, near) })
+	again := s.followed.has(r, near)
 	if err := s.claims.follow(ctx, r, func(p record.Partition, seen uint64) bool {
 		return !again && (seen == 0 || seen != r.Versions[p].Picture)
 	}); err != nil {
@@ -202,8 +209,8 @@ func (s *Service) judgeHosts(ctx context.Context, r *round) error {
 			lacking = lacks(needs, picture.Claims)
 		}
 	}
-	for i := 0; err == nil && !again && i < len(r.cuts); i++ {
-		s.followed = s.followed.with(r.cuts[i], r.Began.PolicyVersion, near)
+	if err == nil && !again {
+		s.followed = s.followed.with(r, near)
 	}
 	return err
 }
@@ -224,8 +231,12 @@ func (s *Service) pass(ctx context.Context, r *round, parts []record.Partition, 
 		if order.Generation = h.generation; ctx.Err() == nil {
 			needs[p], err = h.JudgeGroups(order)
 		}
+		s.claims.meter.Step()
 		return errors.Join(err, h.Err(), ctx.Err())
 	})
+	if err == nil {
+		err = r.lacked.note(needs)
+	}
 	for p := range needs {
 		if s.claims.forget(record.Partition(p), needs[p].Dropped[picture.Claims]); order.Cargo == picture.HostRows { // whose turn it has too
 			s.rows.forget(record.Partition(p), needs[p].Dropped[picture.HostRows])
@@ -238,10 +249,6 @@ func (s *Service) pass(ctx context.Context, r *round, parts []record.Partition, 
 		return needs, err
 	}
 	return needs, s.claims.fetch(ctx, r)
-}
-
-func lacks(needs *[record.Partitions]picture.Needs, cargo picture.Cargo) bool {
-	return slices.ContainsFunc(needs[:], func(n picture.Needs) bool { return len(n.Lacking[cargo]) > 0 })
 }
 
 // lodge is the second step, for the partitions that are asked about. It calls whole, with both turns, unless it fails.
@@ -302,29 +309,6 @@ func (s *Service) resume(r *round) error {
 		}
 	}
 	return nil
-}
-
-// recentCuts are those that a store's hosts have just been judged for. Every store that takes part in a list asks it for their rows.
-type recentCuts []recentCut
-
-type recentCut struct {
-	id     uint64
-	policy string
-	parts  []record.Partition
-	at     time.Time
-}
-
-// A long export keeps its cut, and its guests must not grow much older than the claims beside them.
-func (c recentCut) isOld() bool { return time.Since(c.at) > time.Second }
-
-func (all recentCuts) has(id uint64, policy string, parts []record.Partition) bool {
-	return slices.ContainsFunc(all, func(c recentCut) bool {
-		return c.id == id && c.policy == policy && slices.Equal(c.parts, parts) && !c.isOld()
-	})
-}
-
-func (all recentCuts) with(id uint64, policy string, parts []record.Partition) recentCuts {
-	return append(slices.DeleteFunc(all, recentCut.isOld), recentCut{id, policy, parts, time.Now()})
 }
 
 func outOfDate(err error) error {

@@ -104,11 +104,9 @@ func (r *round) takeOn(other *round) bool {
 			r.held[p] = other.held[p]
 		}
 	}
-	if r.cuts = append(r.cuts, other.ID); r.ID != other.ID {
-		r.ID = rand.Uint64()
-	}
+	r.IDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.IDs, other.IDs))))
 	if r.Basis != other.Basis {
-		r.Basis = r.ID
+		r.Basis = rand.Uint64()
 	}
 	r.asked = slices.Compact(slices.Sorted(slices.Values(append(r.asked, other.asked...))))
 	return true

@@ -35,7 +35,7 @@ func (v version) holdsTheSame(w version) bool { return v.Picture == w.Picture &&
 type cut struct {
 	Versions [record.Partitions]version
 	Began    answer.Freshness
-	ID       uint64
+	IDs      []uint64 // its own, and in a round those of all the cuts that it stands for
 	// Basis is the same only for lists that began with the same holdings. A store brings later versions into a cut, but
 	// another may have judged its hosts for that cut already, or may not yet hold as much.
 	Basis     uint64
@@ -66,11 +66,11 @@ func (s *Service) Grouped(ctx context.Context, parts []record.Partition, stale b
 	if err != nil {
 		return ctx, before, err
 	}
-	c := cut{ID: rand.Uint64(), AtLeisure: ctx.Value(leisureKey{}) != nil, Began: answer.Freshness{Imports: before.Imports, Stale: stale}}
+	c := cut{IDs: []uint64{rand.Uint64()}, AtLeisure: ctx.Value(leisureKey{}) != nil, Began: answer.Freshness{Imports: before.Imports, Stale: stale}}
 	for p, v := range versions {
 		c.Versions[p] = v
 	}
-	if c.Basis = c.ID; len(versions) == record.Partitions && !stale {
+	if c.Basis = c.IDs[0]; len(versions) == record.Partitions && !stale {
 		c.Basis = xxh3.Hash(wire.MustMarshal(&c.Versions))
 	}
 	ctx = store.WithCut(ctx, wire.MustMarshal(&c))

@@ -26,6 +26,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/coalesce"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/progress"
 	"example.org/entente/internal/service/areas"
 	"example.org/entente/internal/service/assignments"
 	"example.org/entente/internal/service/linking"
@@ -114,6 +115,7 @@ func newSurvey[Req, Part any](name string, scan func(Req, iter.Seq[store.Shard])
 					if worker > 0 {
 						defer shards[0].Reserve(unfinished)()
 					}
+					defer progress.Of(ctx).Step()
 					i := taken.Add(1)
 					return i <= int64(len(shards)) && ctx.Err() == nil && yield(shards[i-1])
 				}
@@ -139,7 +141,7 @@ func newSurvey[Req, Part any](name string, scan func(Req, iter.Seq[store.Shard])
 // ask runs the survey on views that show linked ids and twins as reads of one thing do.
 func (s survey[Req, Part]) ask(ctx context.Context, r *Reader, parts []record.Partition, stale bool, req Req) (Part, answer.Freshness, error) {
 	var prefer func(record.Partition) string
-	if scan, ok := any(req).(spreadable); ok && scan.spreads() {
+	if scan, ok := any(req).(spreadable); ok && scan.spreads() && !r.Links.Due() {
 		prefer = r.firstReplicas()
 	}
 	replies, fresh, err := askGrouped(ctx, r, s.Query, prefer, distinct(parts), stale, req)
@@ -148,6 +150,7 @@ func (s survey[Req, Part]) ask(ctx context.Context, r *Reader, parts []record.Pa
 
 // A spreadable request may be one that goes through every fact while a person waits. A store that
 // holds every partition would scan them all itself, and leave the other replicas' cores idle.
+// While groups are due that is the lesser cost, since each replica would first make a whole round.
 type spreadable interface{ spreads() bool }
 
 func (queueAsk) spreads() bool    { return true }

@@ -1,3 +1,4 @@
+import { awaitEnclosed, enclosedType } from "./enclosed";
 import { leaveStore, storeInUse } from "./stores";
 import { Decimal, type Imports, type Value } from "./types";
 
@@ -53,18 +54,25 @@ function watchOver(store: string, token?: string) {
 async function send(path: string, options: Options): Promise<{ content: Blob; headers: Headers }> {
   const { params, signal, body, token, patience = 15_000, madeAt } = options;
   // A paused store accepts a connection and says nothing, which must not pass for no news.
-  const timeout = AbortSignal.timeout(patience);
+  const timeout = new AbortController();
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const wait = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => timeout.abort(), patience);
+  };
+  wait();
   const store = storeInUse();
   const { silent, stop } = watchOver(store, token);
   let response: Response, content: Blob;
   try {
-    response = await fetch(store + withParams(path, params), {
+    const outer = await fetch(store + withParams(path, params), {
       method: body === undefined ? "GET" : "POST",
-      headers: { ...authorization(token), ...(madeAt && { "Entente-Made-At": madeAt }) },
+      headers: { ...authorization(token), Accept: `*/*, ${enclosedType}`, ...(madeAt && { "Entente-Made-At": madeAt }) },
       cache: "no-store",
       body,
-      signal: AbortSignal.any([timeout, silent, ...(signal ? [signal] : [])]),
+      signal: AbortSignal.any([timeout.signal, silent, ...(signal ? [signal] : [])]),
     });
+    response = await awaitEnclosed(outer, wait);
     content = await response.blob();
   } catch {
     if (!signal?.aborted) leaveStore(store);
@@ -72,6 +80,7 @@ async function send(path: string, options: Options): Promise<{ content: Blob; he
     throw new Failure(0, "The store did not answer.");
   } finally {
     stop();
+    clearTimeout(timer);
   }
   if (response.ok) return { content, headers: response.headers };
   const text = await content.text();
