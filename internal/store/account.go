@@ -31,6 +31,7 @@ func (s *Store) Account(origin string) quota.Account {
 }
 
 // accountOpen says why an origin's records must wait, whoever offers them. Its warnings may pass if the error wraps quota.ErrFull.
+// If it wraps rpc.ErrOverloaded, only memory is short, and what has been fetched may still be stored.
 func (s *Store) accountOpen(origin string) error {
 	if origin == s.home {
 		return nil
@@ -45,7 +46,7 @@ func (s *Store) accountOpen(origin string) error {
 	if err != nil && s.governing.diskShort.Load() {
 		err = fmt.Errorf("%s; nor has %s room on its disk for warnings", err.Error(), s.name)
 	}
-	return cmp.Or(s.Budget.Room(), err)
+	return cmp.Or(err, s.Budget.Room())
 }
 
 // A filledWord is what a peer has said of the origins that have filled their share of its disk.

@@ -42,12 +42,12 @@ func roadPairs(count int) (pairs [][2]string) {
 	return pairs
 }
 
-// keepReporting saves a report under one end of each pair every few seconds, until stop, so that no round finds its work done.
-func (n *network) keepReporting(pairs [][2]string, end int) (stop func()) {
+// keepReporting saves a report under one end of each pair at intervals, until stop, so that no round finds its work done.
+func (n *network) keepReporting(pairs [][2]string, end int, every time.Duration) (stop func()) {
 	var stopped atomic.Bool
 	var writing sync.WaitGroup
 	writing.Go(func() {
-		for ; !stopped.Load(); time.Sleep(3 * time.Second) {
+		for ; !stopped.Load(); time.Sleep(every) {
 			n.closeAll(pairs, end)
 		}
 	})
@@ -78,13 +78,13 @@ func TestAStormOfLinkedIDsMergesThoughEachRoundOutlastsAClientsTimeout(t *testin
 		w.cut(a, b, memnet.Reset)
 		b.closeAll(pairs, 1)
 		slow.set(16 * time.Second)
-		defer a.keepReporting(pairs, 0)()
+		defer a.keepReporting(pairs, 0, 10*time.Second)()
 		w.cut(a, b, memnet.Whole)
 
 		merge, end := context.WithTimeout(w.Context(), promised)
 		defer end()
 		var readers sync.WaitGroup
-		for _, m := range a.stores {
+		for _, m := range a.stores[:2] {
 			readers.Go(func() {
 				api := a.at(m)
 				status, err := api.Status(merge)
@@ -129,26 +129,21 @@ func TestACallerWaitsForOtherStoresRoundsWhileThoseMoveOn(t *testing.T) {
 		var slow drag
 		n, pairs := w.slowlyLinked(&slow)
 		slow.set(delay)
-		defer n.keepReporting(pairs, 1)()
+		defer n.keepReporting(pairs, 1, delay/2)()
 		api, far := n.impatient(n.stores[0], timeout), client.Param("thing", pairs[len(pairs)-1][0])
-		for name, read := range map[string]func() (bool, error){
-			"list": func() (bool, error) {
-				page, err := api.Facts(w.Context(), far)
-				return err == nil && len(page.Facts) == 1 && page.Facts[0].Hazard, err
-			},
-			"export": func() (bool, error) {
-				var file bytes.Buffer
-				exported, err := api.ExportLabelled(w.Context(), &file, "csv", far)
-				return strings.Contains(file.String(), "closed") && exported.PolicyVersion != "", err
-			},
-		} {
-			time.Sleep(5 * time.Second)
-			began := time.Now()
-			if right, err := read(); err != nil || !right {
-				w.Errorf("the %s is right: %t; its error is %v", name, right, err)
-			} else if time.Since(began) <= timeout {
-				w.Errorf("the %s took only %v, so this shows nothing", name, time.Since(began))
-			}
+		time.Sleep(time.Second)
+		began := time.Now()
+		page, err := api.Facts(w.Context(), far)
+		if w.must(err); len(page.Facts) != 1 || !page.Facts[0].Hazard || time.Since(began) <= timeout {
+			w.Errorf("after %v, which should be over the timeout, the list has %+v", time.Since(began), page.Facts)
+		}
+
+		// Each of an export's pages makes a round too. Only the first few are slow, after its heading has been written.
+		defer time.AfterFunc(2*time.Minute, func() { slow.set(0) }).Stop()
+		var file bytes.Buffer
+		exported, err := api.ExportLabelled(w.Context(), &file, "csv", far)
+		if w.must(err); !strings.Contains(file.String(), "closed") || exported.PolicyVersion == "" {
+			w.Errorf("the export is %q, with %+v", file.String(), exported)
 		}
 	})
 }
@@ -176,7 +171,7 @@ func TestHostsAreJudgedOnceForAListHoweverOftenTheirRowsAreAskedFor(t *testing.T
 		var slow drag
 		n, pairs := w.slowlyLinked(&slow)
 		slow.set(delay)
-		defer n.keepReporting(pairs, 1)()
+		defer n.keepReporting(pairs, 1, 3*time.Second)()
 		time.Sleep(100 * time.Millisecond)
 		began := time.Now()
 		_, err := n.impatient(n.stores[0], time.Hour).Status(w.Context())

@@ -7,7 +7,7 @@ import (
 	"example.org/entente/internal/platform/schedlag"
 )
 
-// A store that serves or imports from many networks at once is slow for each, which looks like a slow link at both ends.
+// A store that serves or imports from many networks at once, or takes a storm under heavy traffic, is slow. That looks like a slow link at both ends.
 // A summary or a table would only add to its work. See journal/thirty-networks.md.
 
 // A crowding is the last spell in which some store had more work at hand than its processors could do.
@@ -41,18 +41,23 @@ func (c *crowding) lasted() time.Duration {
 	return time.Since(c.began) + 1
 }
 
-// crowded returns for how long this store or the partner's has been crowded. It is 0 between two networks,
-// and over a link as long as a satellite's, which is slow whatever the stores do. The caller holds im.mu.
+// crowded returns for how long this store or the partner's has been crowded. It is 0
+// over a link as long as a satellite's, which is slow whatever the stores do. The caller holds im.mu.
 func (im *importer) crowded() time.Duration {
 	pl := im.puller
-	if pl.crowding.note(schedlag.Crowded()); im.far || len(pl.Board.State().Others()) < 2 {
+	if pl.crowding.note(schedlag.Crowded()); im.far {
 		return 0
 	}
 	return max(pl.crowding.lasted(), im.crowding.lasted())
 }
 
-// relaysCrowded is the longest of that for any partner that has a link.
+func (pl *Puller) hasSolePartner() bool { return len(pl.Board.State().Others()) < 2 }
+
+// relaysCrowded is the longest of that for any partner that has a link. Between two networks nothing is relayed.
 func (pl *Puller) relaysCrowded() (longest time.Duration) {
+	if pl.hasSolePartner() {
+		return 0
+	}
 	pl.importers.Range(func(_, v any) bool {
 		if im := v.(*importer); len(pl.Routes.Gateways(im.partner)) > 0 {
 			im.mu.Lock()

@@ -65,7 +65,7 @@ func (im *importer) step(ctx context.Context) {
 func (im *importer) claim(span frontier.Span, overdue bool) ([]frontier.Span, bool) {
 	pl := im.puller
 	shut := pl.Verifier.AccountOpen(span.Log.Origin)
-	if shut != nil && !errors.Is(shut, quota.ErrFull) {
+	if shut != nil && !errors.Is(shut, quota.ErrFull) || pl.Budget.Room() != nil {
 		return nil, false
 	}
 	spans, ok := pl.Fetcher.Claims.Claim(span, pl.Ledger)

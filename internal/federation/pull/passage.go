@@ -110,7 +110,11 @@ func (im *importer) admit(from rpc.Endpoint, blocks []block.Block, job schedule.
 	if len(passing) > 0 {
 		err = errors.Join(err, pl.Verifier.AdmitPastAccount(im.partner, from, passing))
 	}
-	return deferred, errors.Join(err, pl.Verifier.Admit(im.partner, from, open, done))
+	admit := pl.Verifier.Admit
+	if job != nil {
+		admit = pl.Verifier.AdmitFetched
+	}
+	return deferred, errors.Join(err, admit(im.partner, from, open, done))
 }
 
 // skim decides on one block of an origin whose account is full.

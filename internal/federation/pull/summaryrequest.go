@@ -122,7 +122,7 @@ func (im *importer) gauge(f *summarysync.Forecast, now time.Time) {
 	f.Swamped = !roomy || schedlag.High()
 	f.Cores = im.puller.Cores
 	im.wire.Recall(f, links, now)
-	f.Crowded = im.crowded()
+	f.Crowded, f.SolePartner = im.crowded(), im.puller.hasSolePartner()
 }
 
 // tell logs a summary's beginning, and the end of each tier.

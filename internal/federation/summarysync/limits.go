@@ -39,8 +39,10 @@ type Forecast struct {
 	Measured   time.Duration // for how long
 	// Swamped means that the store has lately been short of processors, so the rate may not be the links'.
 	Swamped bool
-	// Crowded is for how long a store at either end has had too much to do for many networks at once, or 0.
+	// Crowded is for how long a store at either end has had more to do than its processors could, or 0.
 	Crowded time.Duration
+	// SolePartner means that no third network shares those stores.
+	SolePartner bool
 	// Ample means that it is one of manyStores, and that its links have lately brought amplePace.
 	Ample bool
 	// FarLinks is the importer's share of its links, if a round trip takes as long as by satellite.
@@ -51,6 +53,12 @@ type Forecast struct {
 
 func (f Forecast) wait() time.Duration {
 	return time.Duration(min(float64(f.Bytes+f.Beside)/max(f.Rate, 1), 1e6) * float64(time.Second))
+}
+
+// crowdExplains reports whether the rate may be that of crowded stores. With a sole partner they manage a brisk one even so.
+func (f Forecast) crowdExplains() bool {
+	const briskRate = 1e6
+	return f.Crowded > 0 && (!f.SolePartner || f.Rate >= max(briskRate, float64(amplePace*f.Cores)))
 }
 
 // IsLong reports whether many origins' backlogs are worth a summary each. That takes a call to each origin for each partition, so the wait has to be sure, and longer.
@@ -113,7 +121,7 @@ func (l Limits) Worth(f Forecast) bool {
 		// Measuring would take several long round trips.
 		f.Rate = f.FarLinks * dishRate
 		return f.wait() > longWait
-	case f.Swamped && f.FarLinks == 0, f.Crowded > 0 && (f.Crowded < 2*longWait || f.wait() < longestWait):
+	case f.Swamped && f.FarLinks == 0, f.crowdExplains() && (f.Crowded < 2*longWait || f.wait() < longestWait):
 		return false
 	case f.Measured >= settled:
 		return f.wait() > longWait

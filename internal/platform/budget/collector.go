@@ -82,6 +82,12 @@ func collectEarly(ctx context.Context) {
 	}
 }
 
+// NoteUsed says how many bytes are in use. A budget that has been started finds that out for itself.
+func (b *Budget) NoteUsed(bytes int64) {
+	b.used.Store(bytes)
+	b.reserved.changed.Raise()
+}
+
 // pace runs after each collection.
 func (b *Budget) pace(ctx context.Context) {
 	if ctx.Err() != nil {
@@ -90,8 +96,7 @@ func (b *Budget) pace(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
 	live, stacks := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
-	b.used.Store(live + stacks)
-	b.reserved.changed.Raise()
+	b.NoteUsed(live + stacks)
 	// Names are a cache, and give way to all else before any work is refused.
 	record.SweepPast(max(min(b.share(sweepMark), b.share(scratchMark)-(live+stacks-record.Taken())), b.share(sweepMark)/4), b.share(sweepMark)/8)
 	if live+stacks > b.share(scratchMark) {

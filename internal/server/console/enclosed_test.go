@@ -60,10 +60,10 @@ func TestTheConsoleWaitsForAListWhileItsStoreSaysThatItMovesOn(t *testing.T) {
 		_, _ = fmt.Fprintf(w, "HTTP/1.1 %d OK\r\nContent-Encoding: gzip\r\nContent-Type: %s\r\n\r\n%s", inner.Code, inner.Header().Get("Content-Type"), packed.Bytes())
 		return true
 	})()
-	b.run(`window.restarts = 0; { const read = ReadableStreamDefaultReader.prototype.read, set = setTimeout; let timer;
+	b.run(`(() => { window.restarts = 0; const read = ReadableStreamDefaultReader.prototype.read, set = setTimeout; let timer;
 		window.setTimeout = (f, ms, ...rest) => (ms >= 15000 && (timer = true, queueMicrotask(() => timer = false)), set(f, ms, ...rest));
-		ReadableStreamDefaultReader.prototype.read = function () { if (timer) window.restarts++; return read.call(this); }; }`)
-	b.visit("queue")
+		ReadableStreamDefaultReader.prototype.read = function () { if (timer) window.restarts++; return read.call(this); }; })()`)
+	b.press("c")
 	labtest.Await(t, "a call for the queue", func() bool { return waiting.Load() > 0 })
 	report(t, l, "norvale", "police", 0, status("bridge/ford", "closed"))
 	report(t, l, "norvale", "county", 0, status("bridge/ford", "open"))
