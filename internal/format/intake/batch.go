@@ -66,6 +66,7 @@ type Observation struct {
 	Repeats    *Reference      `json:"repeats,omitzero" doc:"The observation that this report retells."`
 	Ruling     *Ruling         `json:"ruling,omitzero" doc:"Makes this a ruling. Give the reason in note."`
 	Follows    *uint64         `json:"follows,omitzero" doc:"The highest seq that the sender has had saved on this fact under this witness, or 0. The report is not saved while its device has a higher one there that the batch lacks: a clone of the sender made that."`
+	Unanswered []Own           `json:"unanswered,omitzero" maxItems:"64" doc:"With follows: the sender's own reports on this fact that the batch lacks, and that a refusal has named. They are not taken for a clone's."`
 
 	share   bool          // its confidence came as a fraction of 1
 	cutNote bool          // its note was not UTF-8

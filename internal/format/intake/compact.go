@@ -40,6 +40,7 @@ const (
 	hasOriginalsWitness
 	hasUntil
 	hasFollows
+	hasUnanswered
 	unknownFlag
 )
 
@@ -75,7 +76,7 @@ func (b *Batch) AppendCompact(dst []byte) []byte {
 			flag(o.Repeats != nil, hasRepeats) | flag(o.Ruling != nil, hasRuling) |
 			flag(o.Witness != "", hasWitness) | flag(o.Dated, isDated) | flag(o.Age != 0, hasAge) | flag(o.Shareable, isShareable) |
 			flag(o.Doubt, isDoubt) | flag(o.Repeats != nil && o.Repeats.Witness != "", hasOriginalsWitness) | flag(!o.Until.IsZero(), hasUntil) |
-			flag(o.Follows != nil, hasFollows)
+			flag(o.Follows != nil, hasFollows) | flag(len(o.Unanswered) > 0, hasUnanswered)
 		dst = binary.AppendVarint(binary.AppendUvarint(dst, flags), int64(o.Seq-seq))
 		seq = o.Seq
 		dst = append(appendText(appendText(dst, o.Thing), o.Attribute), byte(o.Value.Kind))
@@ -122,6 +123,12 @@ func (o *Observation) appendRare(dst []byte, flags uint64) []byte {
 	}
 	if flags&hasFollows != 0 {
 		dst = binary.AppendUvarint(dst, o.Seq-*o.Follows)
+	}
+	if flags&hasUnanswered != 0 {
+		dst = binary.AppendUvarint(dst, uint64(len(o.Unanswered)))
+		for _, own := range o.Unanswered {
+			dst = binary.AppendVarint(binary.AppendUvarint(dst, own.Seq), Reading(own.ObservedAt))
+		}
 	}
 	return dst
 }
@@ -205,6 +212,13 @@ func (c *cursor) observation(o *Observation) {
 	}
 	if flags&hasFollows != 0 {
 		o.Follows = new(o.Seq - c.uvarint())
+	}
+	if flags&hasUnanswered != 0 {
+		n := c.count(2)
+		c.bad = c.bad || n == 0 || n > MaxOwn
+		for range min(n, MaxOwn) {
+			o.Unanswered = append(o.Unanswered, Own{c.uvarint(), Instant(c.varint())})
+		}
 	}
 }
 

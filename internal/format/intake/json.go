@@ -74,7 +74,7 @@ func ReadMessage(raw []byte) (o Observation, key string, err error) {
 	if err = m.read(bytes.TrimPrefix(raw, byteOrderMark), &m, &o); err == nil && m.Seq != nil {
 		err = bad("seq", "must be left out, because the device numbers its reports; use key to mark a report")
 	}
-	if err == nil && m.Follows != nil {
+	if err == nil && (m.Follows != nil || m.Unanswered != nil) {
 		err = bad("follows", "must be left out, because the device numbers its reports")
 	}
 	return o, m.Key, cmp.Or(err, checkText("key", m.Key, MaxName), o.Check())
@@ -142,6 +142,8 @@ func (r *jsonRow) read(raw []byte, outer any, o *Observation) error {
 	}
 	if err := o.readConfidence(r.Confidence); err != nil {
 		return err
+	} else if len(o.Unanswered) > MaxOwn {
+		return bad("unanswered", "may name at most %d reports", MaxOwn)
 	}
 	switch r.Value.Kind() {
 	case 0, 'n':

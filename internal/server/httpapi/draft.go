@@ -79,7 +79,7 @@ func (d *draft) read(batch *intake.Reader, stamper *stamper, source trust.Claims
 				row.Flags |= writes.Blind
 			}
 			if d.inspect(row, &o); o.Follows != nil {
-				d.followers = append(d.followers, follower{Row: row, follows: *o.Follows})
+				d.followers = append(d.followers, follower{Row: row, follows: *o.Follows, own: o.Unanswered})
 			}
 		} else if _, ok := errors.AsType[*intake.FieldError](err); ok {
 			row.Err = rejection{why: err.Error()}

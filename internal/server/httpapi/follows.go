@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 
+	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/service/clones"
 	"example.org/entente/internal/service/ingest"
@@ -12,6 +13,7 @@ import (
 type follower struct {
 	*ingest.Row
 	follows   uint64
+	own       []intake.Own
 	unchecked error
 }
 
@@ -22,7 +24,7 @@ func (d *draft) putOffClones(ctx context.Context) {
 	for i := range d.followers {
 		f := &d.followers[i]
 		if lineage, _ := verdict.LineageOf(&f.Record); f.Err == nil && lineage == verdict.FirstHand {
-			checked, reports = append(checked, f), append(reports, clones.Report{Record: &f.Record, Follows: f.follows})
+			checked, reports = append(checked, f), append(reports, clones.Report{Record: &f.Record, Follows: f.follows, Own: f.own})
 		}
 	}
 	if reports == nil {

@@ -37,6 +37,7 @@ import (
 type Report struct {
 	*record.Record
 	Follows uint64
+	Own     []intake.Own
 
 	Refusal   string // for its sender, if it must not be saved
 	Unchecked error  // why no majority could look; its sender must ask again
@@ -95,6 +96,8 @@ type mark struct {
 	Life        string
 	Cautions    bool // it is a warning or a restriction
 	Stamp       record.Stamp
+
+	reading int64 // of the device's clock
 }
 
 func bySeq(a, b mark) int { return cmp.Compare(a.Seq, b.Seq) }
@@ -103,7 +106,7 @@ func markOf(c *verdict.Claim, rule *treaty.Rule) mark {
 	digest := fnv.New64a()
 	fmt.Fprintf(digest, "%q %d %d %q %d %d", c.Teller.Boot, c.Reading, c.Value.Kind, c.Value.Text, c.Value.Mant, c.Value.Exp)
 	read := rule.Read(c.Value)
-	return mark{Seq: c.Seq, Digest: digest.Sum64(), Life: lifeOf(c.Teller.Boot), Cautions: read.Sense.Warns() || rule.Restricts(&read), Stamp: c.Stamp}
+	return mark{Seq: c.Seq, Digest: digest.Sum64(), Life: lifeOf(c.Teller.Boot), Cautions: read.Sense.Warns() || rule.Restricts(&read), Stamp: c.Stamp, reading: c.Reading}
 }
 
 // A run is the reports that a batch has of one stream.
@@ -113,8 +116,31 @@ type run struct {
 	Index                  int // among the batch's
 	Follows                uint64
 	Marks                  []mark // in order
+	Reading                int64  // of its last report; 0 if an earlier release remembered it
+	Own                    []own  `cbor:",omitempty"`
 
-	since time.Time // it has been pending in this process
+	since   time.Time // it has been pending in this process
+	highest uint64    // of the numbers that have been added
+}
+
+// An own is a report that a run's sender has made, and left out of its batch.
+type own struct {
+	_       struct{} `cbor:",toarray"`
+	Seq     uint64
+	Reading int64
+}
+
+// add takes one of the stream's reports, in any order.
+func (r *run) add(report *Report, m mark) {
+	if len(r.Marks) == 0 || m.Seq >= r.highest {
+		r.highest, r.Reading = m.Seq, m.reading
+	}
+	r.Follows, r.Marks = min(r.Follows, report.Follows), append(r.Marks, m)
+	for _, o := range report.Own {
+		if named := (own{Seq: o.Seq, Reading: intake.Reading(o.ObservedAt)}); len(r.Own) < intake.MaxOwn && !slices.Contains(r.Own, named) {
+			r.Own = append(r.Own, named)
+		}
+	}
 }
 
 func (r *run) partition() record.Partition { return record.PartitionOf(r.Stream.Key.Thing) }
@@ -122,6 +148,7 @@ func (r *run) partition() record.Partition { return record.PartitionOf(r.Stream.
 // last returns the mark of the run's last report, which cautions if any does.
 func (r *run) last() mark {
 	m := r.Marks[len(r.Marks)-1]
+	m.reading = r.Reading
 	m.Cautions = slices.ContainsFunc(r.Marks, func(m mark) bool { return m.Cautions })
 	return m
 }
@@ -137,8 +164,10 @@ func (r *run) refusal(other mark, isLater func(y, x record.Stamp) bool) string {
 		return ""
 	case numbered:
 		return intake.Cloned
+	case slices.Contains(r.Own, own{Seq: other.Seq, Reading: other.reading}):
+		return ""
 	}
-	return intake.Unfollowed(other.Seq)
+	return intake.Unfollowed(other.Seq, other.reading)
 }
 
 // isLater reports whether one of the network's stamps is provably later than another, or may prove so once their eras are related.
@@ -176,7 +205,7 @@ func (g *Guard) Check(ctx context.Context, reports []Report) {
 			p := record.PartitionOf(report.Thing)
 			byStream[of], asked[p], members = r, append(asked[p], r), append(members, nil)
 		}
-		r.Follows, r.Marks = min(r.Follows, report.Follows), append(r.Marks, markOf(new(verdict.ClaimOf(report.Record)), policy.Rule(report.Thing, report.Attribute)))
+		r.add(report, markOf(new(verdict.ClaimOf(report.Record)), policy.Rule(report.Thing, report.Attribute)))
 		members[r.Index] = append(members[r.Index], report)
 	}
 	for _, r := range byStream {

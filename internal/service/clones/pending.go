@@ -93,7 +93,7 @@ func (p *pending) pass(r *run) (why string) {
 		why = tooManyPending
 	}
 	if why == "" {
-		p.add(&run{Stream: r.Stream, Boot: r.Boot, Authority: r.Authority, Level: r.Level, Marks: []mark{last}})
+		p.add(&run{Stream: r.Stream, Boot: r.Boot, Authority: r.Authority, Level: r.Level, Marks: []mark{last}, Reading: r.Reading})
 		p.drop(r.Stream, func(other *run) bool { return other.last().Life == last.Life && other.last().Seq < last.Seq })
 	}
 	return why

@@ -138,6 +138,9 @@ func (a *Agent) flush(ctx context.Context, settled func(*client.Entry, client.Re
 		return true, cmp.Or(err, failure)
 	}
 	err = a.outbox.look(func(t *txn) error { waiting = t.Waiting > 0; return nil })
+	if !waiting {
+		s.queue.emptied()
+	}
 	return waiting, err
 }
 

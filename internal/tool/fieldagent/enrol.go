@@ -98,7 +98,7 @@ func Enrol(ctx context.Context, dir string, config client.Config, code string) (
 			// What the folder remembers was said in the other name.
 			t.Witness, t.Pool, t.FormerSeq, m.First = "", word{}, t.State.Seq, t.Last+1
 			t.empty(wordsTable, heardTable, factOrderTable, recallsTable)
-			t.forgetNumbers()
+			t.forgetNumbers(t.now)
 		}
 		m = membership{Network: me.Network, Source: me.Name, Seeds: config.URLs, CA: config.CA, Token: config.Token, Secret: m.Secret, Code: code, First: m.First}
 		t.putJSON(metaTable, membershipKey, m)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"example.org/entente/client"
@@ -45,7 +46,9 @@ type memory struct {
 
 	// Forgotten is the highest number that may be saved on a fact whose words do not say so. It means nothing until Numbered.
 	Forgotten uint64 `json:"forgotten,omitzero"`
-	Numbered  bool   `json:"numbered,omitzero"`
+	// ForgottenBy is the latest that such a report was made. If it is zero, that is the next transaction.
+	ForgottenBy time.Time `json:"forgotten_by,omitzero"`
+	Numbered    bool      `json:"numbered,omitzero"`
 
 	Spare spare `json:"spare,omitzero"`
 
@@ -96,7 +99,10 @@ func (o *outbox) change(do func(*txn) error) error {
 		t.Clock.advance(o.uptime(), t.wall, t.Waiting == 0, &t.State.Token)
 		t.now, o.now = t.Clock.Reads, t.Clock.Reads
 		if t.settleIn(o); !t.Numbered {
-			t.forgetNumbers()
+			t.numberOldWords(before.Clock.Reads)
+		}
+		if t.ForgottenBy.IsZero() {
+			t.ForgottenBy = slices.MaxFunc([]time.Time{t.now, t.wall, before.Clock.Reads}, time.Time.Compare)
 		}
 		if err := do(t); err != nil || t.err != nil || !t.changed && t.State == before.State && t.counts == before.counts {
 			return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"slices"
 	"sync"
 
@@ -22,6 +23,7 @@ type queue struct {
 	mu sync.Mutex
 	// unwritten are the results that the disk has had no room for. Sending goes on, since only that can make room.
 	unwritten []settlement
+	learnt    knowledgeOf // from refusals
 }
 
 // A settlement is what became of an entry.
@@ -29,6 +31,9 @@ type settlement struct {
 	place  uint64
 	sum    uint32 // of the entry, since a rebuilt outbox may give its place to another
 	result client.Result
+
+	fact string // in its plainest spelling, if the entry is a word
+	seq  uint64
 }
 
 var errEnrolledAgain = errors.New("the folder has been enrolled again")
@@ -52,11 +57,8 @@ func (q *queue) Oldest(limit int) ([]client.Entry, error) {
 // Page implements client.Pager.
 func (q *queue) Page(after uint64, limit int) (p client.Stretch, err error) {
 	const mostBytes = 8 << 20
-	sent := map[uint64]bool{}
 	q.mu.Lock()
-	for _, s := range q.unwritten {
-		sent[s.place] = true
-	}
+	sent, known := q.known()
 	q.mu.Unlock()
 	err = q.look(func(t *txn) error {
 		// A report is in its source's name for ever, so it may not go under the last one's token.
@@ -72,9 +74,13 @@ func (q *queue) Page(after uint64, limit int) (p client.Stretch, err error) {
 			}
 			if place := binary.BigEndian.Uint64(key); !sent[place] {
 				e := t.entry(value)
-				e.Follows = t.follows(&e)
+				known.tell(t, &e)
 				p.Entries, p.Places, size = append(p.Entries, e), append(p.Places, place), size+len(value)
-				q.page = append(q.page, settlement{place: place, sum: crc32.ChecksumIEEE(value)})
+				s := settlement{place: place, sum: crc32.ChecksumIEEE(value), seq: e.Seq}
+				if isWord(&e) {
+					s.fact = string(plainFactOf(&e))
+				}
+				q.page = append(q.page, s)
 			}
 		}
 		if len(p.Entries) == 0 && t.size(outboxTable) != t.Waiting {
@@ -85,18 +91,47 @@ func (q *queue) Page(after uint64, limit int) (p client.Stretch, err error) {
 	return p, err
 }
 
+// known returns the places of the entries whose results are unwritten, and all that the disk does not say of their facts. The caller holds q.mu.
+func (q *queue) known() (sent map[uint64]bool, known knowledgeOf) {
+	sent, known = map[uint64]bool{}, knowledgeOf{}
+	maps.Copy(known, q.learnt)
+	for _, s := range q.unwritten {
+		if sent[s.place] = true; !s.result.Retry {
+			known.settled(s.fact, s.seq)
+		}
+	}
+	return sent, known
+}
+
 // Settle implements client.Outbox.
 func (q *queue) Settle(results []client.Result) error {
+	var refusals []settlement
 	q.mu.Lock()
 	for i, r := range results {
-		if !r.Retry || mayShowClone(&r) {
-			q.page[i].result = r
+		if q.page[i].result = r; !r.Retry {
 			q.unwritten = append(q.unwritten, q.page[i])
+		} else if mayShowClone(&r) {
+			refusals = append(refusals, q.page[i])
+		}
+	}
+	var err error
+	if refusals != nil {
+		var strange []settlement
+		_, q.learnt = q.known()
+		if err = q.look(func(t *txn) error { strange = q.learnt.recognize(t, refusals); return nil }); err == nil {
+			q.unwritten = append(q.unwritten, strange...)
 		}
 	}
 	q.mu.Unlock()
 	_ = q.write() // Send reports it, once all has been sent
-	return nil
+	return err
+}
+
+// emptied forgets what was learnt for entries that have all been settled.
+func (q *queue) emptied() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.learnt = nil
 }
 
 // write takes settled entries out of the outbox. A small change may fit in the pages that are free, and free more.
@@ -120,30 +155,28 @@ func (q *queue) write() error {
 
 func (t *txn) settle(all []settlement) {
 	refused := map[uint64]bool{}
-	var unfollowed []settlement
 	for _, s := range all {
 		value := t.get(outboxTable, number(s.place))
 		if value == nil || crc32.ChecksumIEEE(value) != s.sum {
 			continue
 		}
+		e := t.entry(value)
 		if s.result.Retry {
-			unfollowed = append(unfollowed, s)
+			t.rename(s.place, e)
 			continue
 		}
-		e := t.entry(value)
 		t.remove(outboxTable, number(s.place))
+		t.noteNumber(&e, s.result.Saved())
 		if t.Waiting--; s.result.Saved() {
 			t.stand(s.place, &e, &s.result)
 		} else {
 			refused[e.Seq] = true
-			t.noteRefused(&e)
 			t.refuse(Refusal{Seq: e.Seq, Reason: s.result.Error, Report: string(t.marshal(e.Observation))})
 		}
 		for _, warning := range s.result.Warnings {
 			t.warn("report %d was saved, but: %s", e.Seq, warning)
 		}
 	}
-	t.renameIfCloned(unfollowed)
 	if len(refused) > 0 {
 		t.freeKeys(func(seq uint64) bool { return refused[seq] })
 	}

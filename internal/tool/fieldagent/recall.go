@@ -139,7 +139,7 @@ func (t *txn) endAllClears(r *reminder, waiting map[string]bool) {
 			if words = slices.DeleteFunc(words, func(w word) bool { return w.Boot == x.Boot }); len(words) > 0 {
 				words[len(words)-1].Through = highest
 			} else {
-				t.Forgotten = max(t.Forgotten, highest)
+				t.loseTrack(highest, t.now)
 			}
 			t.remember(wordsTable, r.Fact, t.marshal(words))
 		}

@@ -91,7 +91,7 @@ func (f *folder) salvage() error {
 		}
 		t.Last = max(t.Last, t.First)
 		t.freeKeys(func(seq uint64) bool { return seq > t.Settled && !whole[seq] })
-		t.forgetNumbers()
+		t.Forgotten, t.ForgottenBy, t.Numbered = t.State.Seq, time.Time{}, true // the memory that survives may be older than the last report
 		t.noteDamage(was, current)
 		t.putJSON(metaTable, membershipKey, member)
 		t.putJSON(metaTable, memoryKey, t.memory)

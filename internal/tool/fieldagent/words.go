@@ -212,6 +212,7 @@ func (t *txn) stand(place uint64, e *client.Entry, r *client.Result) {
 	}
 	if e.Withdrawn {
 		t.oweRecalls(e, next)
+		t.endFormerAllClears(e, &next)
 		for _, x := range words {
 			if x.Place > next.Place && x.Clear && x.predates(&next) { // it was sent out of turn
 				t.oweLateRecall(e, &x, next)
@@ -262,7 +263,7 @@ func (t *txn) remember(of tableID, fact, value []byte) {
 	if t.get(of, fact) == nil {
 		if oldest := t.push(factOrderTable, append([]byte{byte(of)}, fact...), factsKept); oldest != nil {
 			if tableID(oldest[0]) == wordsTable {
-				t.Forgotten = max(t.Forgotten, through(t.wordsOn(oldest[1:])))
+				t.loseTrack(through(t.wordsOn(oldest[1:])), t.now)
 			}
 			t.remove(tableID(oldest[0]), oldest[1:])
 		}
