@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/format/capalert"
 	"example.org/entente/internal/format/tabular"
 	"example.org/entente/internal/tool/capimport"
 	"example.org/entente/internal/tool/fileimport"
@@ -110,7 +111,13 @@ func (l *loading) loadFile(ctx context.Context) error {
 		return err
 	}
 	if alerts, is, err := readAlerts(l.File); is && err == nil && l.Mapping == "" {
-		return l.loadAlerts(ctx, l.File, alerts.Messages, marked(alerts.Links != nil, "it only links to some alerts, so give its address to --watch"))
+		for _, link := range alerts.Links {
+			alerts.Missing = append(alerts.Missing, link.Missed(errors.New("it only links to some alerts, so give its address to --watch")))
+		}
+		if alerts.Next != "" {
+			alerts.Missing = append(alerts.Missing, capalert.Missing{Why: errors.New("it is one page of a longer feed, so give its address to --watch")})
+		}
+		return l.loadAlerts(ctx, l.File, alerts, 0)
 	} else if is && l.Mapping == "" {
 		return fmt.Errorf("%s: %w", l.File, err)
 	}
@@ -125,17 +132,41 @@ func (l *loading) loadFile(ctx context.Context) error {
 func (l *loading) load(ctx context.Context, file *fileimport.File) (err error) {
 	c, out, source, options := l.importCmd, l.out, l.as, l.options
 	defer file.Close()
-	if err := c.printProblems(out, file); err != nil {
-		return err
-	}
 	var summary fileimport.Summary
-	if c.DryRun {
+	if err = c.printProblems(out, file); err != nil {
+		return l.refuse(ctx, file, err)
+	} else if c.DryRun {
 		summary, err = file.Preview(ctx, source, func(r *fileimport.Report) error { return c.printReport(out, r) })
 	} else {
 		summary, err = file.Send(ctx, source)
 	}
+	if refusal := l.refusal(file, err); refusal != nil {
+		return l.refuse(ctx, file, refusal)
+	}
+	var trouble error
 	switch {
-	case errors.Is(err, fileimport.ErrCutShort) && options.Polled && c.Whole:
+	case errors.Is(err, fileimport.ErrIncomplete):
+		trouble = fmt.Errorf("%s: %w", file.Name, err)
+	case errors.Is(err, fileimport.ErrPlansStand):
+		trouble = fmt.Errorf("%s: %w; the rest was reported, and if they have been called off, import the file once with --whole, or else with --replace", file.Name, err)
+	case errors.Is(err, fileimport.ErrUnordered) && file.Own:
+		return fmt.Errorf("%s: %w; an edit of yours that it may not have shown still stands, so edit a fresh export, or use entente report", file.Name, err)
+	case errors.Is(err, fileimport.ErrUnordered):
+		return fmt.Errorf("%s: %w; if it is the newest list, give a later --as-of, or --as-of now", file.Name, err)
+	case errors.Is(err, fileimport.ErrOvertaken):
+		return fmt.Errorf("%s: %w; load the newest list again", file.Name, err)
+	case err != nil && !c.DryRun:
+		return fmt.Errorf("%s: %w; importing it again adds only what was not saved", file.Name, err)
+	case err != nil:
+		return err
+	}
+	return cmp.Or(c.printRows(out, file, &file.Warned, "; it was saved"), c.printSummary(out, file, summary, options.Clock.Apart()), trouble)
+}
+
+// refusal words an error after which nothing of a file has been sent. It returns nil for any other.
+func (l *loading) refusal(file *fileimport.File, err error) error {
+	switch {
+	case errors.Is(err, fileimport.ErrCutShort) && l.Watch != "" && l.Whole:
 		return fmt.Errorf("%s: %w, so nothing was reported; if it is complete, download it, and import it once with --whole", file.Name, err)
 	case errors.Is(err, fileimport.ErrCutShort):
 		return fmt.Errorf("%s: %w, so nothing was reported; if the file is complete, --whole takes what it lacks to have gone", file.Name, err)
@@ -151,18 +182,22 @@ func (l *loading) load(ctx context.Context, file *fileimport.File) (err error) {
 		return fmt.Errorf("%s: %w, so nothing was reported; if an id is never given to another thing, set lasting = true under [thing], or give --replace this once", file.Name, err)
 	case errors.Is(err, fileimport.ErrRenumbered):
 		return fmt.Errorf("%s: %w, so nothing was reported; take the id from a column that lasts, or if the things have truly moved, give --replace", file.Name, err)
-	case errors.Is(err, fileimport.ErrUnordered) && file.Own:
-		return fmt.Errorf("%s: %w; an edit of yours that it may not have shown still stands, so edit a fresh export, or use entente report", file.Name, err)
-	case errors.Is(err, fileimport.ErrUnordered):
-		return fmt.Errorf("%s: %w; if it is the newest list, give a later --as-of, or --as-of now", file.Name, err)
-	case errors.Is(err, fileimport.ErrOvertaken):
-		return fmt.Errorf("%s: %w; load the newest list again", file.Name, err)
-	case err != nil && !c.DryRun:
-		return fmt.Errorf("%s: %w; importing it again adds only what was not saved", file.Name, err)
-	case err != nil:
-		return err
 	}
-	return cmp.Or(c.printRows(out, file, &file.Warned, "; it was saved"), c.printSummary(out, file, summary, options.Clock.Apart()))
+	return nil
+}
+
+// refuse returns why a file was not sent. Nobody is there to mend a poll, so its warnings are first saved as doubts.
+func (l *loading) refuse(ctx context.Context, file *fileimport.File, why error) error {
+	if l.Watch == "" || l.DryRun {
+		return why
+	}
+	switch doubted, err := file.SendDoubts(ctx, l.as); {
+	case err != nil:
+		return fmt.Errorf("%w; nor could its warnings be saved as doubts: %w", why, err)
+	case doubted > 0:
+		return fmt.Errorf("%w; %d warnings were saved as doubts", why, doubted)
+	}
+	return why
 }
 
 // printRows lists what is amiss with some rows.
@@ -263,6 +298,9 @@ func importNotes(f *fileimport.File, s fileimport.Summary, clocksApart time.Dura
 	}
 	if s.Late {
 		notes = append(notes, "A newer snapshot of this feed has been loaded, so this one changes nothing.")
+	}
+	if f.IsPart() {
+		notes = append(notes, "The file says that it is not the whole list, so the feed may have other warnings.")
 	}
 	if f.Unended != "" {
 		notes = append(notes, "No line end follows the file's last cell, so check that it is whole: "+f.Unended)

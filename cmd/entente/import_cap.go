@@ -9,10 +9,12 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"time"
 
 	"golang.org/x/net/publicsuffix"
 
 	"example.org/entente/internal/format/capalert"
+	"example.org/entente/internal/tool/download"
 	"example.org/entente/internal/tool/fileimport"
 	"example.org/entente/internal/tool/terminal"
 )
@@ -21,6 +23,7 @@ const (
 	maxAlertBytes = 16 << 20
 	// maxLinks bounds the messages that one poll fetches. The next goes on with the rest.
 	maxLinks = 2000
+	maxPages = 50
 )
 
 // readAlerts reads a file if it is CAP. It leaves a pipe, and any trouble in opening it, to the reader of tables.
@@ -45,11 +48,12 @@ func readAlerts(path string) (_ capalert.File, is bool, _ error) {
 	return file, true, cmp.Or(err, unread)
 }
 
-// loadAlerts reports some messages. It then fails if there is a problem, which is why others are missing.
-func (l *loading) loadAlerts(ctx context.Context, name string, messages []capalert.Message, problem string) error {
+// loadAlerts reports a feed's messages, as of some time ago. It then fails if any is missing, unless that is a test.
+func (l *loading) loadAlerts(ctx context.Context, name string, feed capalert.File, age time.Duration) error {
 	l.alerts.Source, l.alerts.Issuer = l.as, l.Issuer
+	messages := feed.Messages
 	earliest, latest := l.options.Clock.Bounds()
-	plan, err := l.alerts.Plan(ctx, messages, earliest, latest)
+	plan, err := l.alerts.Plan(ctx, messages, earliest.Add(-age), latest, feed.Missing...)
 	if err == nil && !l.DryRun {
 		err = l.alerts.Send(ctx, plan)
 	}
@@ -65,6 +69,14 @@ func (l *loading) loadAlerts(ctx context.Context, name string, messages []capale
 			tests++
 		}
 	}
+	var problem error
+	for _, m := range feed.Missing {
+		if m.Test {
+			notes = append(notes, "A test was passed over: "+m.Why.Error())
+		} else {
+			problem = cmp.Or(problem, fmt.Errorf("%s: %w", name, m.Why))
+		}
+	}
 	if l.JSON {
 		err = terminal.JSON(l.out, map[string]any{"file": name, "dry_run": l.DryRun, "messages": len(messages), "tests": tests, "reports": len(plan), "notes": append([]string{}, notes...)})
 	} else {
@@ -73,49 +85,74 @@ func (l *loading) loadAlerts(ctx context.Context, name string, messages []capale
 			fmt.Fprintln(l.out, terminal.Text(line))
 		}
 	}
-	if problem != "" {
-		return errors.New(name + ": " + problem)
-	}
-	return err
+	return cmp.Or(problem, err)
 }
 
-// A linkedAlerts has the messages to which a feed last linked, so that each is fetched once.
-type linkedAlerts map[capalert.Link][]capalert.Message
+// A linkedAlerts has the messages to which a feed last linked, so that each is fetched once. One whose entry has no date may change unseen, and is not kept.
+type linkedAlerts map[capalert.Link]capalert.File
 
-// follow returns the messages of a feed, and why any is missing. One that cannot be had holds up no other.
-func (l *loading) follow(ctx context.Context, feed capalert.File, known linkedAlerts) (messages []capalert.Message, listed linkedAlerts, problem string) {
+// follow returns all the messages of a feed, from its other pages and its links too. One that cannot be had holds up no other.
+func (l *loading) follow(ctx context.Context, first download.List, known linkedAlerts) (all capalert.File, listed linkedAlerts, err error) {
 	base, _ := url.Parse(l.Watch) // it has been fetched
 	fetcher, fetched := l.fetcher(), 0
-	fetcher.MaxBytes, messages, listed = maxAlertBytes, feed.Messages, linkedAlerts{}
-	fetch := func(link string) ([]capalert.Message, error) {
-		address, err := base.Parse(link)
+	fetcher.MaxBytes, listed = maxAlertBytes, linkedAlerts{}
+	read := func(answer download.List) (capalert.File, error) {
+		file, err := capalert.Parse(answer.Body)
+		file.Next = cmp.Or(file.Next, answer.Next)
+		return file, err
+	}
+	fetch := func(from *url.URL, link string) (*url.URL, capalert.File, error) {
+		address, err := from.Parse(link)
 		if fetched++; err != nil || !sameSite(base, address) {
-			return nil, errors.New("it is at another site than the feed")
+			return nil, capalert.File{}, errors.New("it is at another site than the feed")
 		} else if fetched > maxLinks {
-			return nil, errors.New("there are too many for one poll")
+			return nil, capalert.File{}, errors.New("there are too many for one poll")
 		}
 		answer, err := fetcher.Get(ctx, address.String())
 		if err != nil {
-			return nil, err
+			return nil, capalert.File{}, err
 		}
-		file, err := capalert.Parse(answer.Body)
-		if err == nil && len(file.Messages) == 0 {
-			err = errors.New("it is no CAP message")
+		file, err := read(answer)
+		if err == nil && !capalert.Is(answer.Body) {
+			err = errors.New("it is neither a CAP message nor a feed")
 		}
-		return file.Messages, err
+		return address, file, err
 	}
-	for _, link := range feed.Links {
-		some, err := known[link], error(nil)
-		if some == nil {
-			some, err = fetch(link.URL)
+	take := func(file capalert.File) {
+		all.Messages, all.Missing = append(all.Messages, file.Messages...), append(all.Missing, file.Missing...)
+	}
+	page, err := read(first)
+	if err != nil {
+		return all, known, err
+	}
+	for at, count := base, 1; ; count++ {
+		take(page)
+		for _, link := range page.Links {
+			file, cached := known[link]
+			var err error
+			if !cached {
+				if _, file, err = fetch(at, link.URL); err == nil && len(file.Messages) == 0 {
+					err = errors.New("it is no CAP message")
+				}
+			}
+			if bare, _, _ := strings.Cut(link.URL, "?"); err != nil {
+				all.Missing = append(all.Missing, link.Missed(fmt.Errorf("the alert at %.200s is missing: %w", bare, err)))
+			} else if take(file); link.Updated != "" {
+				listed[link] = file
+			}
 		}
-		if bare, _, _ := strings.Cut(link.URL, "?"); err != nil {
-			problem = cmp.Or(problem, fmt.Sprintf("the alert at %.200s is missing: %v", bare, err))
+		if page.Next == "" || count > 1 && len(page.Messages)+len(page.Links)+len(page.Missing) == 0 {
+			return all, listed, nil
+		} else if count == maxPages {
+			err = fmt.Errorf("a poll reads only %d", maxPages)
 		} else {
-			messages, listed[link] = append(messages, some...), some
+			at, page, err = fetch(at, page.Next)
+		}
+		if err != nil {
+			all.Missing = append(all.Missing, capalert.Missing{Why: fmt.Errorf("its page %d is missing: %w", count+1, err)})
+			return all, listed, nil
 		}
 	}
-	return messages, listed, problem
 }
 
 // sameSite keeps a publisher from having this machine call, and send its key, anywhere else.

@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"os"
 	"path"
+	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,10 +44,21 @@ func (w *watchFlags) fetcher() download.Fetcher {
 	return f
 }
 
-// name leaves out the address's query, which may hold a key.
+// secretName matches the parameters in which publishers take a key.
+var secretName = regexp.MustCompile(`(?i)key|token|secret|pass|auth|credential|signature|^(sig|pin|code)$`)
+
+// name leaves out the address's query, which may hold a key. Feeds may differ only there, or far into their paths, so such a name ends in a digest.
 func (w *watchFlags) name() (feed, file string) {
 	u, _ := url.Parse(w.Watch) // it has been checked
-	return fmt.Sprintf("%.60s", u.Host+strings.TrimSuffix(u.Path, "/")), path.Base(u.Host + u.Path)
+	place := u.Host + strings.TrimSuffix(u.Path, "/")
+	asked := slices.DeleteFunc(strings.Split(u.RawQuery, "&"), func(pair string) bool {
+		name, _, _ := strings.Cut(pair, "=")
+		return pair == "" || secretName.MatchString(name)
+	})
+	if feed = fmt.Sprintf("%.60s", place); len(asked) > 0 || feed != place {
+		feed = fmt.Sprintf("%.51s~%.4x", place, sha256.Sum256([]byte(place+"?"+strings.Join(asked, "&"))))
+	}
+	return feed, path.Base(u.Host + u.Path)
 }
 
 func (c *importCmd) draft(ctx context.Context) (err error) {
@@ -74,7 +88,6 @@ func (l *loading) watch(ctx context.Context) error {
 	} else if l.Header != "" && !strings.Contains(l.Header, ":") {
 		return errors.New("--header: must be a name, a colon and a value")
 	}
-	l.options.Polled = true
 	poll := client.Poll{Every: int64(l.Every / time.Second), MaxAge: int64(l.MaxAge / time.Second)}
 	if poll.Feed, _ = l.name(); l.options.Mapping != nil {
 		poll.Feed, poll.HomeOnly = l.options.Mapping.Feed, l.options.Mapping.HomeOnly
@@ -112,16 +125,18 @@ func (l *loading) poll(ctx context.Context, linked *linkedAlerts) (none time.Tim
 	list, err := l.fetcher().Whole(ctx, l.Watch)
 	if err == nil && l.Mapping == "" && capalert.Is(list.Body) {
 		var feed capalert.File
-		if feed, err = capalert.Parse(list.Body); err == nil {
-			messages, listed, problem := l.follow(ctx, feed, *linked)
-			*linked = listed
-			return none, l.loadAlerts(ctx, name, messages, problem)
+		if feed, *linked, err = l.follow(ctx, list, *linked); err == nil {
+			var kept time.Time // a quiet feed's own dates may rightly be old
+			if list.Age > 0 {
+				kept = time.Now().Add(-list.Age)
+			}
+			return kept, l.loadAlerts(ctx, name, feed, list.Age)
 		}
 	}
 	if err != nil {
 		return none, fmt.Errorf("%s: %w, so nothing was reported", name, err)
 	}
-	l.options.Published, l.options.Whole = list.Published, l.Whole && list.Framed
+	l.options.Poll, l.options.Whole = &list, l.Whole && list.Framed
 	file, err := fileimport.Read(ctx, bytes.NewReader(list.Body), name, l.options)
 	if errors.Is(err, fileimport.ErrNoRows) && l.Mapping != "" {
 		return none, nil // a list of changes has none

@@ -10,12 +10,10 @@ import (
 	"io"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/paulmach/orb"
-	"github.com/paulmach/orb/geo"
 	"golang.org/x/net/html/charset"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -35,21 +33,46 @@ type Message struct {
 	// These are of its most severe part, in the first language.
 	Event, Headline, Severity, Text string
 
-	Expires  time.Time        // of its last part; zero if some has no end
+	Due      time.Time        // when its last part's text expires; zero if some has no such time
+	Expires  time.Time        // the later of that and its event's stated end; zero if some part has no end
+	Endless  error            // why Expires is zero, though it gave an end
 	Area     orb.MultiPolygon // of all its parts
-	Unplaced error            // why Area is empty, though it gave shapes
+	Unplaced error            // why Area is empty, though it gave some shapes
 }
 
 // A Link leads from a feed to a message.
 type Link struct{ URL, Updated string }
 
+// A Missing is a message that could not be had or read. A field that is zero may be anything.
+type Missing struct {
+	Why    error
+	Sender string
+	Sent   time.Time // at the latest
+	Test   bool      // it says that it is not actual
+}
+
+// Missed returns what is known of a link's message.
+func (l Link) Missed(why error) Missing { return Missing{Why: why, Sent: entryTime(l.Updated)} }
+
+// entryTime reads the time of an entry in Atom or RSS, or gives zero. A zone's name may be misread, so it must be GMT or an offset.
+func entryTime(text string) time.Time {
+	for _, layout := range []string{time.RFC3339, time.RFC1123Z, "Mon, 02 Jan 2006 15:04:05 GMT"} {
+		if t, err := time.Parse(layout, strings.TrimSpace(text)); err == nil && t.Year() >= 2000 {
+			return t
+		}
+	}
+	return time.Time{}
+}
+
 // A File is a message, or a feed of them.
 type File struct {
 	Messages []Message
 	Links    []Link
+	Missing  []Missing // its entries that are wrong
+	Next     string    // the address of its next page
 }
 
-var start = regexp.MustCompile(`(?s)^\s*(<\?.*?\?>\s*|<!.*?>\s*)*<(\w+:)?(alert|feed|rss)[\s>]`)
+var start = regexp.MustCompile(`(?s)^\s*(<\?.*?\?>\s*|<!.*?>\s*)*<(\w+:)?(alerts?|feed|rss)[\s>]`)
 
 // Is reports whether a file begins as a message or a feed does.
 func Is(file []byte) bool { return start.Match(decoded(file[:min(len(file), 8192)])) }
@@ -76,27 +99,39 @@ type info struct {
 	Event       string   `xml:"event"`
 	Responses   []string `xml:"responseType"`
 	Severity    string   `xml:"severity"`
+	Onset       string   `xml:"onset"`
 	Expires     string   `xml:"expires"`
 	Headline    string   `xml:"headline"`
 	Description string   `xml:"description"`
 	Instruction string   `xml:"instruction"`
-	Places      []string `xml:"area>areaDesc"`
-	Polygons    []string `xml:"area>polygon"`
-	Circles     []string `xml:"area>circle"`
+	Parameters  []struct {
+		Name  string `xml:"valueName"`
+		Value string `xml:"value"`
+	} `xml:"parameter"`
+	Areas []area `xml:"area"`
+}
+
+type area struct {
+	Name     string   `xml:"areaDesc"`
+	Polygons []string `xml:"polygon"`
+	Circles  []string `xml:"circle"`
 }
 
 type entry struct {
 	Alert   *alert `xml:"content>alert"`
 	Updated string `xml:"updated"`
 	Date    string `xml:"pubDate"`
-	Links   []struct {
-		Type string `xml:"type,attr"`
-		Href string `xml:"href,attr"`
-		Text string `xml:",chardata"`
-	} `xml:"link"`
+	Links   []link `xml:"link"`
 }
 
-// Parse reads a whole file.
+type link struct {
+	Rel  string `xml:"rel,attr"`
+	Type string `xml:"type,attr"`
+	Href string `xml:"href,attr"`
+	Text string `xml:",chardata"`
+}
+
+// Parse reads a whole file. A feed's wrong entry keeps out no other.
 func Parse(file []byte) (f File, _ error) {
 	text := decoded(file)
 	in := xml.NewDecoder(bytes.NewReader(text))
@@ -111,6 +146,9 @@ func Parse(file []byte) (f File, _ error) {
 		alert
 		Entries []entry `xml:"entry"`
 		Items   []entry `xml:"channel>item"`
+		Alerts  []alert `xml:"alert"` // as IPAWS lists them
+		Links   []link  `xml:"link"`
+		RSS     []link  `xml:"channel>link"`
 	}
 	if err := in.Decode(&root); err != nil {
 		return f, fmt.Errorf("it is not whole XML: %w", err)
@@ -123,24 +161,41 @@ func Parse(file []byte) (f File, _ error) {
 			break
 		}
 	}
-	entries := slices.Concat(root.Entries, root.Items)
 	if root.alert.XMLName = root.XMLName; root.XMLName.Local == "alert" {
-		entries = []entry{{Alert: &root.alert}}
+		m, err := root.message()
+		if err != nil {
+			return f, err
+		}
+		return File{Messages: []Message{m}}, nil
+	}
+	entries := slices.Concat(root.Entries, root.Items)
+	for i := range root.Alerts {
+		entries = append(entries, entry{Alert: &root.Alerts[i]})
 	}
 	for i, e := range entries {
-		if e.Alert != nil {
-			m, err := e.Alert.message()
-			if err != nil {
-				return File{}, err
-			}
-			f.Messages = append(f.Messages, m)
-		} else if link := e.link(); link != "" {
-			f.Links = append(f.Links, Link{link, e.Updated + e.Date})
-		} else {
-			return File{}, fmt.Errorf("its entry %d has neither a CAP message nor a link", i+1)
+		f.add(i+1, &e)
+	}
+	for _, l := range slices.Concat(root.Links, root.RSS) {
+		if word(l.Rel) == "next" {
+			f.Next = strings.TrimSpace(l.Href)
 		}
 	}
 	return f, nil
+}
+
+func (f *File) add(number int, e *entry) {
+	to := Link{e.link(), cmp.Or(e.Updated, e.Date)}
+	if e.Alert == nil && to.URL == "" {
+		f.Missing = append(f.Missing, to.Missed(fmt.Errorf("its entry %d has neither a CAP message nor a link", number)))
+	} else if e.Alert == nil {
+		f.Links = append(f.Links, to)
+	} else if m, err := e.Alert.message(); err == nil {
+		f.Messages = append(f.Messages, m)
+	} else {
+		missing := to.Missed(fmt.Errorf("its entry %d, %.100q, is wrong: %w", number, m.Identifier, err))
+		missing.Sender, missing.Test = m.Sender, slices.Contains(rehearsals, word(e.Alert.Status))
+		f.Missing = append(f.Missing, missing)
+	}
 }
 
 // link prefers one that says that it leads to CAP.
@@ -155,7 +210,10 @@ func (e *entry) link() (first string) {
 	return first
 }
 
-var severities = []string{"minor", "unknown", "moderate", "severe", "extreme"}
+var (
+	severities = []string{"minor", "unknown", "moderate", "severe", "extreme"}
+	rehearsals = []string{"exercise", "system", "test", "draft"}
+)
 
 func word(text string) string { return strings.ToLower(strings.TrimSpace(text)) }
 
@@ -178,7 +236,7 @@ func (a *alert) message() (m Message, err error) {
 		return m, fmt.Errorf("its namespace is %.80q, and not that of CAP 1.1 or 1.2", a.XMLName.Space)
 	case m.Sender == "" || m.Identifier == "":
 		return m, errors.New("it has no <sender>, or no <identifier>")
-	case !slices.Contains([]string{"actual", "exercise", "system", "test", "draft"}, status):
+	case status != "actual" && !slices.Contains(rehearsals, status):
 		return m, fmt.Errorf("<status> is %.40q, and must be Actual, Exercise, System, Test or Draft", a.Status)
 	case !slices.Contains([]string{"alert", "update", "cancel", "ack", "error"}, kind):
 		return m, fmt.Errorf("<msgType> is %.40q, and must be Alert, Update, Cancel, Ack or Error", a.Type)
@@ -189,7 +247,7 @@ func (a *alert) message() (m Message, err error) {
 	m.Actual, m.Cancels = status == "actual" && kind != "ack" && kind != "error", kind == "cancel"
 	for reference := range strings.FieldsSeq(a.References) {
 		// Only an update or a cancellation replaces anything, and only its own sender's.
-		if parts := strings.Split(reference, ","); kind != "alert" && len(parts) >= 2 && parts[0] == m.Sender && parts[1] != m.Identifier {
+		if parts := strings.Split(reference, ","); kind != "alert" && len(parts) >= 2 && parts[0] == m.Sender && (parts[1] != m.Identifier || m.Cancels) {
 			m.References = append(m.References, parts[1])
 		}
 	}
@@ -200,85 +258,15 @@ func (a *alert) message() (m Message, err error) {
 		return slices.Index(severities, word(x.Severity)) - slices.Index(severities, word(y.Severity))
 	})
 	m.Event, m.Headline, m.Severity = line(lead.Event), line(lead.Headline), word(lead.Severity)
-	m.Text = line(strings.Join(lead.Places, "; ") + ". " + lead.Description + " " + lead.Instruction)
+	var places []string
+	for _, a := range lead.Areas {
+		places = append(places, a.Name)
+	}
+	m.Text = line(strings.Join(places, "; ") + ". " + lead.Description + " " + lead.Instruction)
 	m.AllClear = !slices.ContainsFunc(a.Infos, func(i info) bool {
 		return !slices.ContainsFunc(i.Responses, func(r string) bool { return word(r) == "allclear" })
 	})
 	m.Area, m.Unplaced = areaOf(a.Infos)
-	for _, i := range a.Infos {
-		expires, err := timeOf("expires", i.Expires)
-		if err != nil { // an end that cannot be read is none, and is no reason to lose the warning
-			m.Expires = time.Time{}
-			break
-		} else if expires.After(m.Expires) {
-			m.Expires = expires
-		}
-	}
+	m.Due, m.Expires, m.Endless = endsOf(a.Infos, m.Sent)
 	return m, nil
-}
-
-// areaOf has each shape once, though every language repeats it.
-func areaOf(infos []info) (area orb.MultiPolygon, _ error) {
-	seen := map[string]bool{"": true}
-	for _, i := range infos {
-		for n, text := range slices.Concat(i.Polygons, i.Circles) {
-			if text = line(text); seen[text] {
-				continue
-			}
-			read := polygon
-			if n >= len(i.Polygons) {
-				read = circle
-			}
-			ring, err := read(text)
-			if err != nil {
-				return nil, err
-			}
-			seen[text], area = true, append(area, orb.Polygon{ring})
-		}
-	}
-	return area, nil
-}
-
-// point reads latitude first.
-func point(text string) (orb.Point, error) {
-	first, second, _ := strings.Cut(text, ",")
-	lat, err := strconv.ParseFloat(first, 64)
-	lon, again := strconv.ParseFloat(second, 64)
-	if err != nil || again != nil || !(lat >= -90 && lat <= 90 && lon >= -180 && lon <= 180) {
-		return orb.Point{}, fmt.Errorf("%.40q is no latitude and longitude", text)
-	}
-	return orb.Point{lon, lat}, nil
-}
-
-func polygon(text string) (ring orb.Ring, _ error) {
-	for pair := range strings.FieldsSeq(text) {
-		p, err := point(pair)
-		if err != nil {
-			return nil, err
-		}
-		ring = append(ring, p)
-	}
-	if ring[0] != ring[len(ring)-1] {
-		ring = append(ring, ring[0])
-	}
-	if len(ring) < 4 {
-		return nil, errors.New("a polygon has fewer than three corners")
-	}
-	return ring, nil
-}
-
-// circle returns a polygon that contains it. One of no radius gets a metre.
-func circle(text string) (ring orb.Ring, _ error) {
-	const corners, outward = 32, 1.005
-	pair, radius, _ := strings.Cut(text, " ")
-	centre, err := point(pair)
-	km, again := strconv.ParseFloat(radius, 64)
-	if err != nil || again != nil || !(km >= 0 && km <= 5000) {
-		return nil, fmt.Errorf("%.60q is no circle", text)
-	}
-	for corner := range corners {
-		p := geo.PointAtBearingAndDistance(centre, -360*float64(corner)/corners, max(1000*km, 1)*outward)
-		ring = append(ring, orb.Round(p, 1e6).(orb.Point))
-	}
-	return append(ring, ring[0]), nil
 }

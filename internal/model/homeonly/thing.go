@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
+	"strings"
 
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
@@ -104,6 +105,12 @@ func feedOf(r *record.Record) (_ speaker, lists bool) {
 	return speaker{network: r.Teller.Network, witness: r.Teller.Boot, issuer: r.Teller.Authority, attribute: r.Attribute}, lists && !isTelling(r)
 }
 
+// isPlan reports whether a withdrawal only says when a list's row begins, or that it no longer does. It takes back no claim.
+func isPlan(r *record.Record) bool {
+	feed, lists, _ := record.FeedOf(r.Teller)
+	return lists && strings.Contains(feed, record.PlansMark)
+}
+
 // An Admission is what a thing makes of a record that is about to be saved.
 type Admission struct {
 	Kept bool // it is now marked home-only
@@ -149,7 +156,7 @@ func (t *Thing) keeps(r *record.Record, vouched bool) bool {
 		return true
 	case isTelling(r) && !vouched && t.tellings[telling{r.Extra.Bulletin, r.Attribute}].onlyHome():
 		return true
-	case r.Value.Kind == record.Withdrawn && t.withdrawsAtHome(r):
+	case r.Value.Kind == record.Withdrawn && (!vouched || !isPlan(r)) && t.withdrawsAtHome(r):
 		return true
 	case slices.ContainsFunc(references, isUnnamed):
 		// A system that writes the picture back may be echoing any report.

@@ -14,6 +14,9 @@ const (
 	ImportBoot = "import:"
 )
 
+// PlansMark follows the feed's name in the boots under which a list reports the starts of its plans.
+const PlansMark = "#plans-"
+
 // FeedOf returns the feed that a teller imports, if any, and whether its reports are listings.
 func FeedOf(t *Teller) (feed string, listing, ok bool) {
 	if t.WitnessName != "" {

@@ -33,7 +33,7 @@ const (
 	accuracy = time.Minute
 )
 
-// A Loader reports as one source. It remembers what that has said, so use it again for each poll.
+// A Loader reports as one source. It asks anew at each Plan what that has said, since the network may have lost some.
 type Loader struct {
 	Source *client.Client // nil if nothing is sent, and nothing is known
 	Issuer string         // the start of its bulletins' names
@@ -50,6 +50,9 @@ type said struct {
 	value    client.Value
 	homeOnly bool
 }
+
+// sent returns when its message was.
+func (s said) sent() time.Time { return time.Unix(int64(s.seq/8), 0) }
 
 // recall asks the network what the source has said, and checks that the treaty will read it as it is meant.
 func (l *Loader) recall(ctx context.Context) error {
@@ -112,7 +115,7 @@ func (l *Loader) reportsOf(m *capalert.Message) (all []client.Observation) {
 		}
 		o := l.edition(thing, "status", status, m.Sent, !m.Public)
 		if o.Note = fmt.Sprintf("%.4000s", "From "+m.Sender+". "+m.Text); status == inForce {
-			o.Until = m.Expires
+			o.Until = cmp.Or(m.Due, m.Expires)
 		}
 		name := l.edition(thing, "name", fmt.Sprintf("%.200s", cmp.Or(m.Headline, m.Event, "Alert")), m.Sent, !m.Public)
 		unplaced := m.Unplaced
@@ -124,6 +127,9 @@ func (l *Loader) reportsOf(m *capalert.Message) (all []client.Observation) {
 		}
 		if unplaced != nil {
 			l.Warnings = append(l.Warnings, fmt.Sprintf("%.200s has no place: %v", m.Identifier, unplaced))
+		}
+		if m.Endless != nil {
+			l.Warnings = append(l.Warnings, fmt.Sprintf("%.200s stands until it is updated or cancelled: %v", m.Identifier, m.Endless))
 		}
 		all = append(all, o, name, l.edition(thing, "event_type", fmt.Sprintf("%.200s (%.20s)", m.Event, cmp.Or(m.Severity, "unknown")), m.Sent, !m.Public))
 		if !m.Expires.IsZero() {
@@ -137,12 +143,11 @@ func (l *Loader) reportsOf(m *capalert.Message) (all []client.Observation) {
 }
 
 // Plan returns what some messages add, and the end of each of the source's alerts that has expired by now.
-// For that, now must be the earliest that it can be; and latest is the latest.
-func (l *Loader) Plan(ctx context.Context, messages []capalert.Message, now, latest time.Time) ([]client.Observation, error) {
-	if l.Warnings = nil; l.said == nil {
-		if err := l.recall(ctx); err != nil {
-			return nil, err
-		}
+// For that, now must be the earliest that it can be; and latest is the latest. It ends no alert that a missing message may carry on.
+func (l *Loader) Plan(ctx context.Context, messages []capalert.Message, now, latest time.Time, missing ...capalert.Missing) ([]client.Observation, error) {
+	l.Warnings = nil
+	if err := l.recall(ctx); err != nil {
+		return nil, err
 	}
 	next := map[fact]client.Observation{}
 	last := func(f fact) said {
@@ -156,6 +161,8 @@ func (l *Loader) Plan(ctx context.Context, messages []capalert.Message, now, lat
 			next[f] = o
 		}
 	}
+	var endings []client.Observation
+	stated := map[string]time.Time{} // the ends that the messages in hand give, which an earlier release may have read as sooner
 	for i := range messages {
 		m := messages[i]
 		if !m.Actual {
@@ -164,23 +171,45 @@ func (l *Loader) Plan(ctx context.Context, messages []capalert.Message, now, lat
 			l.Warnings, m.References = append(l.Warnings, fmt.Sprintf("%.200s is dated in the future, so it replaces nothing yet", m.Identifier)), nil
 		}
 		for _, o := range l.reportsOf(&m) {
-			add(o)
+			if o.Seq%8 > 0 {
+				endings = append(endings, o)
+			} else if add(o); o.Attribute == "status" && last(fact{o.Thing, "status"}).seq == o.Seq {
+				stated[o.Thing] = m.Expires
+			}
 		}
 	}
 	for _, f := range slices.Concat(slices.Collect(maps.Keys(l.said)), slices.Collect(maps.Keys(next))) {
-		if status := last(f); f.attribute == "status" && status.value == client.Text(inForce) && strings.Count(f.thing, "/") >= 2 {
-			if end, err := time.Parse(time.RFC3339, last(fact{f.thing, "ends"}).value.Text); err == nil && end.Before(now) {
-				// It is of its warning's own edition, so that a loader who never saw the update does not outrank that.
-				o := l.edition(f.thing, "status", expired, time.Unix(int64(status.seq/8), 0), status.homeOnly)
-				o.ObservedAt = slices.MaxFunc([]time.Time{end, o.ObservedAt}, time.Time.Compare)
-				add(o)
-			}
+		status, ends := last(f), last(fact{f.thing, "ends"})
+		if f.attribute != "status" || status.value != client.Text(inForce) || strings.Count(f.thing, "/") < 2 {
+			continue
 		}
+		end, inHand := stated[f.thing]
+		if !inHand && ends.seq >= status.seq { // an earlier message of the same identifier gives this one no end
+			end, _ = time.Parse(time.RFC3339, ends.value.Text)
+		}
+		if !end.IsZero() && end.Before(now) {
+			// It is of its warning's own edition, so that a loader who never saw the update does not outrank that.
+			o := l.edition(f.thing, "status", expired, status.sent(), status.homeOnly)
+			o.ObservedAt = slices.MaxFunc([]time.Time{end, o.ObservedAt}, time.Time.Compare)
+			endings = append(endings, o)
+		}
+	}
+	endings = slices.DeleteFunc(endings, func(o client.Observation) bool {
+		status := last(fact{o.Thing, o.Attribute})
+		return slices.ContainsFunc(missing, func(m capalert.Missing) bool { return mayCarryOn(m, o.Thing, status.sent()) })
+	})
+	for _, o := range endings {
+		add(o)
 	}
 	// Warnings go first, so that an update which is cut short leaves two and not none.
 	return slices.SortedFunc(maps.Values(next), func(a, b client.Observation) int {
 		return cmp.Or(cmp.Compare(a.Seq%8, b.Seq%8), cmp.Compare(a.Thing, b.Thing), cmp.Compare(a.Attribute, b.Attribute))
 	}), nil
+}
+
+// mayCarryOn reports whether a missing message may be an update of an alert.
+func mayCarryOn(m capalert.Missing, thing string, sent time.Time) bool {
+	return !m.Test && (m.Sender == "" || strings.HasPrefix(thing, thingOf(m.Sender, ""))) && (m.Sent.IsZero() || !m.Sent.Add(accuracy).Before(sent))
 }
 
 // Send saves a plan. It ends nothing unless every warning has been saved.
@@ -209,9 +238,7 @@ func (l *Loader) send(ctx context.Context, some []client.Observation) error {
 		return err
 	}
 	for i, result := range receipt.Results {
-		if o := &some[i]; result.Saved() {
-			l.said[fact{o.Thing, o.Attribute}] = said{o.Seq, o.Value, o.HomeOnly}
-		} else {
+		if o := &some[i]; !result.Saved() {
 			err = errors.Join(err, fmt.Errorf("%.200s: %s", o.Thing, result.Error))
 		}
 	}

@@ -1,4 +1,4 @@
-// Package download fetches a published list whole, or says why it could not. Half of a list would read as many reopenings.
+// Package download fetches a published list, and says what shows it to be old or incomplete. Half of a list would read as many reopenings.
 package download
 
 import (
@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"strconv"
+	"strings"
 	"time"
 
 	"example.org/entente/internal/base/version"
@@ -30,6 +32,15 @@ type List struct {
 	Body      []byte
 	Published time.Time // by the publisher's word; zero if it gave none
 	Framed    bool      // the transfer marked its end
+	// Age is how long a cache may have kept it.
+	Age time.Duration
+	// Next is the address of its next page, if a header names one.
+	Next string
+
+	partial string // why it is known to lack rows
+	limits  []int  // the most rows that its address asks for
+	total   int    // how many rows its headers say that there are, or 0
+	counted bool   // its publisher would have said that there are more
 }
 
 // Check refuses an address at which others could answer for the publisher.
@@ -97,7 +108,22 @@ func (f Fetcher) get(ctx context.Context, address string) (none List, _ error) {
 	}
 	published, _ := http.ParseTime(answer.Header.Get("Last-Modified")) // it may give none
 	framed := answer.ContentLength >= 0 || answer.TransferEncoding != nil || answer.Uncompressed || answer.ProtoMajor > 1
-	return List{body.Bytes(), published, framed}, nil
+	list := List{Body: body.Bytes(), Published: published, Framed: framed, Age: ageOf(answer.Header, time.Now())}
+	list.notePage(request.URL, answer.Header)
+	return list, nil
+}
+
+// ageOf reckons as RFC 9111 does, since some caches give no Age and leave the Date as it was. A Date is believed only beyond the error of ordinary clocks.
+func ageOf(h http.Header, now time.Time) (age time.Duration) {
+	const usualSkew = time.Minute
+	first, _, _ := strings.Cut(h.Get("Age"), ",")
+	if seconds, _ := strconv.ParseUint(strings.TrimSpace(first), 10, 29); seconds > 0 { // too large a number gives the largest
+		age = time.Duration(seconds+1) * time.Second
+	}
+	if date, err := http.ParseTime(h.Get("Date")); err == nil && date.Year() >= 2000 && now.Sub(date) > usualSkew {
+		age = max(age, now.Sub(date))
+	}
+	return age
 }
 
 func (f Fetcher) tooLarge() error {

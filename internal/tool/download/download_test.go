@@ -40,9 +40,6 @@ func TestWhatIsNoWholeListIsRefusedWithItsCause(t *testing.T) {
 		"error 498": func(w http.ResponseWriter, _ *http.Request) {
 			fmt.Fprint(w, `{"error":{"code":498,"message":"Invalid token"}}`)
 		},
-		"same page": func(w http.ResponseWriter, _ *http.Request) {
-			fmt.Fprint(w, `{"exceededTransferLimit":true,"features":[{}]}`)
-		},
 		"EOF": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
 	} {
 		patience := time.Minute
@@ -81,8 +78,10 @@ func TestNoRowIsMissedBetweenTwoPages(t *testing.T) {
 	for _, dated := range []bool{true, false} {
 		for deleteAfter := range 8 {
 			list, err := fetch(t, "/rest/services/Roads/FeatureServer/0", time.Minute, layer(dated, deleteAfter))
-			if err != nil && deleteAfter > 0 && strings.Contains(err.Error(), "changed between") {
+			if lacks := list.Lacks(5); deleteAfter > 0 && strings.Contains(lacks, "changed between") {
 				continue
+			} else if lacks != "" {
+				t.Errorf("dated %v, with a row deleted after call %d: %s", dated, deleteAfter, lacks)
 			}
 			rows := gjson.GetBytes(list.Body, "features").Raw
 			if err != nil || !slices.Contains([]string{"[1,2,3,4,5]", "[2,3,4,5]"}, rows) || strings.Contains(string(list.Body), "exceeded") || list.Published.IsZero() == dated {

@@ -1,6 +1,7 @@
 package fileimport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,9 +17,10 @@ const batchWeight = 2 << 20
 // A sender saves reports in batches.
 type sender struct {
 	*comparison
-	token   client.TimeToken
-	batches [typed + 1]batch // by dating
-	weight  int
+	otherBoot string // in place of the list's
+	token     client.TimeToken
+	batches   [typed + 1]batch // by dating
+	weight    int
 }
 
 // A batch is reports that one header dates.
@@ -71,12 +73,10 @@ func (s *sender) flush(ctx context.Context) error {
 
 func (s *sender) header(ctx context.Context, by dating) (client.Header, error) {
 	// The feed's last words are looked up under the names sent, and a respelt one would seem to have gone.
-	h := client.Header{Boot: s.boot(), Exact: true}
+	h := client.Header{Boot: cmp.Or(s.otherBoot, s.boot()), Exact: true}
 	switch by {
 	case imported:
 		h.TimeToken = s.read.Token
-	case planning:
-		h.Boot, h.TimeToken = s.plansBoot(), s.read.Token
 	case typed:
 		h = s.typedHeader(h)
 	case stated:

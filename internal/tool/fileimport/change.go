@@ -1,6 +1,7 @@
 package fileimport
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -107,6 +108,9 @@ func (p *pass) missing(h *answer.Listed) (Report, error) {
 		d.Outcome = ""
 		return d.Report, err
 	}
+	if d.isLastingName() {
+		return Report{}, nil
+	}
 	d.say(p.mapping.Gone(h.Attribute))
 	// It has left one list, which is no all-clear for what the body's other lists still say. Nor has a thing gone that was never listed.
 	if slices.ContainsFunc(h.Siblings, func(v record.Value) bool { return d.graver(v, d.value) }) || !d.absent {
@@ -122,6 +126,12 @@ func (p *pass) missing(h *answer.Listed) (Report, error) {
 		d.Outcome = ""
 	}
 	return d.Report, nil
+}
+
+// isLastingName reports whether a fact is the name of a thing which has a value once it has gone, and so is still shown and sought.
+func (d *decision) isLastingName() bool {
+	return d.Attribute == "name" && d.rule.Descriptive && d.scope.Reads(d.Attribute) && d.scope.OutlastsItsRow() && d.mapping.Gone(d.Attribute).Kind == record.Withdrawn &&
+		!slices.ContainsFunc(d.said, func(l answer.Listing) bool { return l.Doubt || !d.scope.Names(d.Thing, l.ID != "") })
 }
 
 // onlyBringsAnEndForward reports whether the feed already says what a thing's going would, and the file plans an earlier end for that.
@@ -198,13 +208,18 @@ func (d *decision) hold(unproven bool) {
 }
 
 // hasAWrongRow reports whether another row of the thing has been left out. That one may be the newest, and the more cautious.
-// A row whose id is wrong may be any thing's.
+// A row whose id is wrong may be any thing's, and a page that was not read may have the row of another id that gave the feed its word.
 func (d *decision) hasAWrongRow() bool {
 	row := intake.Observation{Thing: d.Thing, Attribute: d.Attribute}
 	if d.timed {
 		row.ObservedAt = d.ObservedAt
 	}
 	if d.nameless.MayFollow(d.mapping, &row).MayWarn(d.rule, d.value) {
+		return true
+	}
+	if d.partial != "" && slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
+		return l.ID != "" && !bytes.Equal(idCite(l.ID), d.original) && d.rule.Lifts(d.value, l.Value)
+	}) {
 		return true
 	}
 	_, has := d.misread.Load(d.Thing)

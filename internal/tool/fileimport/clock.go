@@ -37,3 +37,11 @@ func (c Clock) Bounds() (earliest, latest time.Time) {
 
 // latest returns the later of the two readings.
 func (c Clock) latest() time.Time { return time.Now().Add(max(0, c.ahead)) }
+
+// readAt returns when the clocks were compared, by this machine's. The zero Clock gives now.
+func (c Clock) readAt(now time.Time) time.Time {
+	if c.read.Token == "" {
+		return now
+	}
+	return c.read.Earliest.Add(-c.ahead)
+}

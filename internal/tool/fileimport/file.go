@@ -23,8 +23,8 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/intake"
-	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sharing"
+	"example.org/entente/internal/tool/download"
 	"example.org/entente/internal/tool/fileimport/mapping"
 	"example.org/entente/internal/tool/fileimport/table"
 )
@@ -40,10 +40,8 @@ type Options struct {
 	Replace bool             // and that it is the feed's list, however little they share
 	Clock   Clock
 
-	// Polled says that nobody has looked at the file. Whole then only means that its end is true, and that it may be empty.
-	Polled bool
-	// Published dates a file in which the mapping looks for no time.
-	Published time.Time
+	// Poll is what the file's transfer showed, if nobody has looked at the file. Whole then only means that its end is true, and that it may be empty.
+	Poll *download.List
 }
 
 // A File has been read and checked, and nothing of it has been sent. Close it.
@@ -78,6 +76,7 @@ type File struct {
 	jumble    mapping.Jumble // of those whose cells cannot be told apart
 	nameless  mapping.Skips  // what those say whose ids are wrong
 	lostAnID  bool           // there is such a row, even if it says nothing yet
+	skipped   []statement    // what the others say, as far as it can be read; one that is withdrawn cannot be
 	numbering numbering
 	made      making
 	showed    map[int]*intake.Reference     // by row: see mapping.Reading
@@ -184,6 +183,9 @@ func (f *File) readRows(ctx context.Context, in io.Reader, now time.Time) (err e
 		case err != nil:
 			if f.Problems.add(row.Number, err); !f.Own {
 				f.noteWrong(m, row, now)
+				if row.Err == nil {
+					f.notePlans(&reading)
+				}
 			}
 		case f.Own || !f.totals.holds(row.Number, &reading):
 			return cmp.Or(f.keep(row.Number, &reading), ctx.Err())
@@ -216,11 +218,13 @@ func (f *File) readRows(ctx context.Context, in io.Reader, now time.Time) (err e
 	}
 	f.Rows, f.Asides = f.Rows-f.totals.count, f.about.Remarks+f.totals.count
 	switch {
+	case f.Rows == 0 && f.lacksRows() != "":
+		return errors.New("it has no rows, and " + f.lacksRows())
 	case f.Rows == 0 && (m == nil || !m.Snapshot):
 		return ErrNoRows
-	case f.Rows == 0 && !f.options.Whole && !f.options.Replace && !f.options.Polled: // a poll is refused only if something would go
+	case f.Rows == 0 && !f.options.Whole && !f.options.Replace && !f.isPolled(): // a poll is refused only if something would go
 		return errors.New("it has no rows; if the list is truly empty, --whole takes everything to have gone")
-	case f.Lapsed > 0 && f.values == 0 && f.Problems.Count() == 0 && !f.options.Whole && !f.options.Replace && !f.options.Polled:
+	case f.Lapsed > 0 && f.values == 0 && len(f.planned) == 0 && f.Problems.Count() == 0 && !f.options.Whole && !f.options.Replace && !f.isPolled():
 		return fmt.Errorf("none of its %d rows is in force with a value; if that is so, --whole takes those that have ended to have gone", f.Rows)
 	case f.Rows > 0 && f.values+f.Unnamed+f.Lapsed == 0 && f.Problems.Count() == 0:
 		return fmt.Errorf("none of its %d rows has a value to report", f.Rows)
@@ -237,6 +241,10 @@ func (f *File) noteWrong(m *mapping.Mapping, row *table.Row, now time.Time) {
 	f.jumble.Add(m, row.Jumbled)
 	if thing := m.ThingOf(row.Cells); thing != "" {
 		f.misread.Store(thing, true)
+		for _, s := range m.WordsOf(row.Cells, now) {
+			s.Seq = uint64(row.Number)
+			f.skipped = append(f.skipped, s)
+		}
 	} else if row.Jumbled == "" {
 		f.lostAnID = true
 		f.nameless.Add(m.SkipsOf(row.Cells, now)...)
@@ -274,10 +282,7 @@ func (f *File) keep(row int, r *mapping.Reading) error {
 	if r.Term != (mapping.Term{}) {
 		f.terms[row] = r.Term
 	}
-	for _, p := range r.Planned {
-		key := answer.Key{Thing: record.FoldThing(p.Thing), Attribute: p.Attribute}
-		f.planned[key] = append(f.planned[key], p)
-	}
+	f.notePlans(r)
 	if r.Showed != nil {
 		f.showed[row] = r.Showed
 	}
@@ -327,6 +332,8 @@ func (f *File) date(now time.Time) error {
 		times, from = []table.Cell{{Text: asOf}}, "--as-of"
 	}
 	switch {
+	case f.age() > 0: // the publisher's clock may have shown more than the copy's true age, so it may be as new as the poll
+		f.asOf, f.spread = f.options.Clock.readAt(now).Add(-f.age()), f.age()
 	case f.options.AsOf == Now || f.Own && f.options.AsOf == "":
 	case len(times) > 0:
 		first := now
@@ -344,8 +351,8 @@ func (f *File) date(now time.Time) error {
 		}
 	case from != "":
 		return fmt.Errorf("it has no time in %q: %s", from, advice)
-	case !f.options.Published.IsZero() && (!m.TimesRows() || m.Snapshot || f.untimed > 0):
-		if f.asOf = f.options.Published; f.asOf.After(now.Add(m.Accuracy)) {
+	case f.isPolled() && !f.options.Poll.Published.IsZero() && (!m.TimesRows() || m.Snapshot || f.untimed > 0):
+		if f.asOf = f.options.Poll.Published; f.asOf.After(now.Add(m.Accuracy)) {
 			return fmt.Errorf("its publisher dates it %s, which is in the future", f.asOf.UTC().Format(time.RFC3339))
 		}
 	case !m.TimesRows():

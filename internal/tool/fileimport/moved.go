@@ -11,6 +11,7 @@ import (
 	"github.com/paulmach/orb"
 	"github.com/paulmach/orb/geo"
 
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/geometry"
 )
 
@@ -81,13 +82,33 @@ func (n *numbering) countsRows(unread int) bool {
 	return !n.broken && n.last-first < n.count+unread
 }
 
+// goneThings returns those that have left the list. Their names may still stand.
+func (r *recollection) goneThings() map[string]bool {
+	gone := map[string]bool{}
+	for key, h := range r.facts {
+		if slices.ContainsFunc(h.Standing, func(l answer.Listing) bool { return seq(l.Seq).gone() }) {
+			gone[key.Thing] = true
+		}
+	}
+	for key, h := range r.facts {
+		if key.Attribute != "name" && slices.ContainsFunc(h.Standing, func(l answer.Listing) bool { return !seq(l.Seq).gone() }) {
+			delete(gone, key.Thing)
+		}
+	}
+	return gone
+}
+
 func (m *moves) find(p *pass, statements []*statement) {
 	places, names := map[string]orb.Point{}, map[string]string{} // the feed's, of things that it still lists
 	listed, counted := map[string]bool{}, !p.mapping.LastingIDs && p.numbering.countsRows(p.Problems.Count())
 	p.unmarked = map[string]bool{}
+	gone := p.goneThings()
 	for key, h := range p.facts {
 		if counted && len(h.Standing) > 0 {
 			listed[key.Thing] = true
+		}
+		if key.Attribute == "name" && gone[key.Thing] {
+			continue
 		}
 		for _, l := range h.Standing {
 			if at, placed := p.points[key.Thing]; placed && !seq(l.Seq).gone() {

@@ -19,7 +19,7 @@ const (
 
 // A line is what the feed's other lists mean for the one in hand.
 type line struct {
-	late      bool // a newer snapshot spoke for every thing
+	late      bool // a newer snapshot spoke for every thing; a poll is only behind it, since nobody would see its warnings dropped
 	behind    bool // a newer list may have confirmed any value, and left no report of that
 	unordered bool // and so may one that is not known to be older
 	traced    bool // the feed already shows that a list of this time has been loaded
@@ -43,7 +43,7 @@ func (c *comparison) lineOf(theirs answer.List, present time.Time) line {
 	asNew := theirs.Now == mine.Now && theirs.Day == mine.Day && (theirs.At.Equal(mine.At) || mine.Now && theirs.File == mine.File && mine.At.Sub(theirs.At).Abs() < atOnce)
 	whole := theirs.Whole && (theirs.Scope == "" || theirs.Scope == c.scope.Digest) // another mapping may speak of other facts
 	return line{
-		late:   p == later && whole && c.mapping.Snapshot && (c.mapping.HomeOnly || !theirs.HomeOnly),
+		late:   p == later && whole && c.mapping.Snapshot && !c.isPolled() && (c.mapping.HomeOnly || !theirs.HomeOnly),
 		behind: p == later, unordered: p == unordered,
 		traced: (asNew || p == later) && (whole || !c.isWhole()),
 	}
@@ -84,6 +84,8 @@ func (c *comparison) placeBesideNow(theirs answer.List, present time.Time) place
 	p := earlier
 	if since(theirs.At) || !theirs.Now && since(theirs.At.Add(c.options.Clock.ahead)) {
 		p = unordered
+	} else if t := theirs.At.Add(c.age()); t.After(c.read.Earliest) && c.age() > 0 && !theirs.At.After(present) && theirs.File != c.Digest {
+		p = later // than the cache's copy
 	}
 	first, _ := c.places.LoadOrStore([2]any{theirs.At.UnixNano(), theirs.File}, p)
 	return first.(place)

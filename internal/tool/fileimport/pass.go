@@ -16,6 +16,7 @@ import (
 type pass struct {
 	*comparison
 	recollection
+	share   share
 	take    func(context.Context, *Report) error // is given each report
 	summary Summary
 

@@ -56,18 +56,18 @@ func (c *comparison) yieldToPlan(s *statement) {
 		return
 	}
 	for _, p := range c.planned[answer.Key{Thing: record.FoldThing(s.Thing), Attribute: s.Attribute}] {
-		if p.Value != valueOf(s) && c.isAhead(p.By) && c.ruleOf(s).Sense(valueOf(s)) == treaty.Clear {
+		if !p.Blank && p.Value != valueOf(s) && c.isAhead(p.By) && c.ruleOf(s).Sense(valueOf(s)) == treaty.Clear {
 			endBy(s, p.Begins)
 		}
 	}
 }
 
-// keepEnd leaves what is no warning the feed's end, if a wrong row may be the plan that gave it.
+// keepEnd leaves what is no warning the feed's end, if a wrong or missing row may be the plan that gave it.
 func (p *pass) keepEnd(s *statement, h *answer.Listed) {
 	if !p.mapping.Periodic(s.Attribute) || p.isWhole() || p.ruleOf(s).Sense(valueOf(s)) != treaty.Clear {
 		return
 	}
-	if _, misread := p.misread.Load(s.Thing); !misread && !p.lostAnID && !p.jumble.MayName(s.Thing) {
+	if _, misread := p.misread.Load(s.Thing); !misread && p.partial == "" && !p.lostAnID && !p.jumble.MayName(s.Thing) {
 		return
 	}
 	for _, l := range h.Standing {

@@ -76,7 +76,7 @@ func TestOnlyAWholeNewerListPutsAPlanOff(t *testing.T) {
 	newRoom(t).tell(t, map[string]func(feed){
 		"one with a wrong row": planned(func(f feed) { f.load(f.day, ago(1), "A,closed,,,,"+ago(-5), "B,closed,many") }),
 		"an older one":         planned(func(f feed) { f.load(f.night, ago(6), "B,closed") }),
-		"one of the same time": planned(func(f feed) { f.load(f.night, ago(3), "B,closed") }),
+		"one of the same time": planned(func(f feed) { f.load(f.night, ago(3), "B,closed", "C,closed") }),
 		"a passer-by's": planned(func(f feed) {
 			f.load(f.person(f.T, "norvale", "v"+f.issuer[:1], volunteer), fileimport.Now, "B,closed")
 		}),

@@ -37,7 +37,6 @@ type dating int
 const (
 	stated   dating = iota // from the file's time and the mapping's accuracy
 	imported               // between the time token taken before the file was read, and its arrival
-	planning               // likewise, under the boot of the feed's plans
 	undated                // only before its arrival
 	typed                  // between the making of the export that it edits, and the file's time
 )
@@ -49,6 +48,7 @@ type Report struct {
 	Row     int     `json:"row,omitempty"`
 
 	dating   dating
+	boot     string         // of a plan
 	original []byte         // the id that a crosswalk replaced, as it is cited
 	was      answer.Earlier // what it leaves with no reading
 	more     []Report       // what is sent with it, or in its place
@@ -106,6 +106,8 @@ func (d *decision) tell() {
 	d.finishOn(basis)
 	if d.doubtItsTime(sighted, !since.IsZero()); d.Outcome == Gone && !since.IsZero() && vouched.After(since) {
 		d.confirmAsOf(vouched)
+	} else if d.standsStill && !d.Withdrawn && d.Outcome != Restated && since.IsZero() && d.rule.NeedsEvidence(new(d.rule.Read(d.value))) {
+		d.confirmAsOf(d.readAt()) // it may have come into force only now
 	}
 }
 

@@ -42,15 +42,18 @@ type comparison struct {
 	places sync.Map    // see placeBesideNow
 	byName rowsByName
 
+	partial       string // what shows that the file lacks some of its list's rows
 	line          line
 	refusing      bool      // it will fail with ErrUnordered, so it says nothing new unless that is a warning
 	moved         int       // see Summary
+	standsStill   bool      // it is a poll whose rows have changed while its date has not
 	unnoted       error     // see announce
+	plansHeld     error     // see comparePlans
 	correctsApart bool      // it corrects a list that a partner, now out of reach, may have seen
 	apartSince    time.Time // the edition at which its overlaps begin, if a partner is out of reach
 }
 
-// Send reports, as a source, what the file changes. It leaves out wrong rows, and
+// Send reports, as a source, what the file changes. It leaves out wrong rows, casts their doubts, and
 // if there are any it takes no thing to have gone. After an error some of the
 // file may have been saved, and sending it again adds only the rest. After
 // ErrCutShort, ErrOtherList, ErrNoColumn, ErrLostZeros, ErrRenumbered or ErrRowNumbers none has been.
@@ -63,8 +66,11 @@ func (f *File) Send(ctx context.Context, source *client.Client) (Summary, error)
 		return Summary{}, err
 	}
 	total, err := c.sendWithPlans(ctx, s)
-	total.Moved = c.moved
-	return total, cmp.Or(err, c.unnoted)
+	if total.Moved = c.moved; f.Problems.Count() > 0 && !c.line.late && (err == nil || errors.Is(err, ErrUnordered)) {
+		doubted, failed := c.sendDoubts(ctx, false)
+		total.Doubted, err = total.Doubted+doubted, cmp.Or(err, failed)
+	}
+	return total, cmp.Or(err, c.unnoted, c.plansHeld, c.trouble(total))
 }
 
 // sendUntilShown keeps two imports that overlap from opening what the newer does not. Each looks again after it has saved, so at least
@@ -103,19 +109,28 @@ func (f *File) Preview(ctx context.Context, source *client.Client, show func(*Re
 	if err != nil || c.line.late {
 		return s.Summary, err
 	}
-	total, err := c.eachPass(ctx, 1, !s.unheard, func(ctx context.Context, p *pass, statements []*statement) error {
-		p.take = func(_ context.Context, r *Report) (err error) {
-			for _, r := range r.sent() {
-				err = cmp.Or(err, show(r))
-			}
-			return err
+	showAll := func(_ context.Context, r *Report) (err error) {
+		for _, r := range r.sent() {
+			err = cmp.Or(err, show(r))
 		}
+		return err
+	}
+	total, err := c.eachPass(ctx, 1, !s.unheard, func(ctx context.Context, p *pass, statements []*statement) error {
+		p.take = showAll
 		return p.run(ctx, statements)
 	})
 	if total.Moved = c.moved; err == nil {
-		total.Planned, err = c.previewPlans(ctx, show)
+		total.Planned, err = c.previewPlans(ctx, s, show)
 	}
-	return total, cmp.Or(err, total.held())
+	if err == nil && f.Problems.Count() > 0 {
+		var doubts Summary
+		doubts, err = c.eachPass(ctx, 1, source != nil, func(ctx context.Context, p *pass, _ []*statement) error {
+			p.take = showAll
+			return p.castDoubts(ctx, nil)
+		})
+		total.Doubted += doubts.Doubted
+	}
+	return total, cmp.Or(err, total.held(), c.plansHeld, c.trouble(total))
 }
 
 func (f *File) boot() string {
@@ -126,28 +141,49 @@ func (f *File) boot() string {
 }
 
 // isWhole reports whether the file speaks for every thing of its feed.
-func (f *File) isWhole() bool { return f.mapping.Snapshot && f.Problems.Count() == 0 }
+func (c *comparison) isWhole() bool {
+	return c.mapping.Snapshot && c.Problems.Count() == 0 && c.partial == ""
+}
 
-// compare finds the file's place among its feed's lists, and what it would change.
-func (f *File) compare(ctx context.Context, source *client.Client) (c *comparison, s *survey, err error) {
-	c = &comparison{File: f, source: source, treaty: new(treaty.Treaty), scope: f.mapping.Scope(), read: f.options.Clock.read}
+// begin returns the file's comparison, with its list's time.
+func (f *File) begin(ctx context.Context, source *client.Client) (*comparison, error) {
+	c := &comparison{File: f, source: source, treaty: new(treaty.Treaty), scope: f.mapping.Scope(), read: f.options.Clock.read, partial: f.lacksRows()}
 	if f.mapping.Issuer != "" {
 		c.series = record.FeedSeries(f.mapping.Issuer, f.mapping.Feed)
 	}
 	if source != nil {
 		if err := c.meet(ctx); err != nil {
-			return c, new(survey), err
+			return c, err
 		}
 	}
 	if c.list = (answer.List{File: f.Digest, At: f.asOf, Day: f.dateOnly}); f.options.AsOf == Now {
 		c.list.At, c.list.Now, c.list.Ahead = c.read.Earliest, true, f.options.Clock.ahead.Round(time.Second)
+		if source != nil {
+			c.list.At = c.list.At.Add(-f.age())
+		}
+	}
+	return c, nil
+}
+
+// compare finds the file's place among its feed's lists, and what it would change.
+func (f *File) compare(ctx context.Context, source *client.Client) (c *comparison, s *survey, err error) {
+	if c, err = f.begin(ctx, source); err != nil {
+		return c, new(survey), err
 	}
 	if source == nil {
 		return c, &survey{unheard: true}, nil
 	}
-	if s, err = c.survey(ctx); err != nil {
+	if err = c.checkEnd(ctx); err == nil {
+		s, err = c.survey(ctx)
+	}
+	if err == nil && s.lacks.Thing != "" && f.mayLackRows() != "" {
+		c.partial = f.mayLackRows()
+		s, err = c.survey(ctx)
+	}
+	if err != nil {
 		return c, new(survey), err
 	}
+	c.standsStill = f.isPolled() && s.corrects
 	var renumbered error
 	c.moved, renumbered = s.moves.judge(f.options.Replace)
 	if c.line.late { // only a list of the same things makes one late
@@ -158,6 +194,8 @@ func (f *File) compare(ctx context.Context, source *client.Client) (c *compariso
 	}
 	if s.zeros, s.moves = (zeros{}), (moves{}); err != nil {
 		s.Summary = Summary{}
+	} else if f.IsPart() { // nothing would go, but it must not pass for a whole list
+		c.partial = cmp.Or(c.partial, f.page())
 	}
 	return c, s, err
 }
@@ -179,14 +217,14 @@ func (c *comparison) meet(ctx context.Context) error {
 	if c.treaty, err = readTreaty(ctx, c.source); err != nil {
 		return fmt.Errorf("read the treaty: %w", err)
 	}
-	return c.checkEnd(ctx)
+	return nil
 }
 
 // eachPass does some work on each share, and adds up the summaries.
 func (c *comparison) eachPass(ctx context.Context, workers int, recall bool, work func(context.Context, *pass, []*statement) error) (total Summary, err error) {
 	var mu sync.Mutex
 	err = c.eachShare(ctx, workers, func(ctx context.Context, sh share) error {
-		p := &pass{comparison: c}
+		p := &pass{comparison: c, share: sh}
 		statements, err := c.inForce(sh)
 		if err == nil && recall {
 			p.recollection, err = c.recall(ctx, sh)

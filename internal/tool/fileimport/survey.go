@@ -40,6 +40,7 @@ type survey struct {
 	Summary
 	mu       sync.Mutex // all shares add to one
 	line     line
+	things   int        // in the file
 	known    int        // in the file, that the feed has ever reported
 	others   lacking    // that the feed lists, and the file lacks
 	going    lacking    // those of them that would go
@@ -90,7 +91,7 @@ func (a anchor) or(b anchor) anchor {
 // is not the newest, and then all are compared again.
 func (c *comparison) survey(ctx context.Context) (s *survey, err error) {
 	for {
-		s = &survey{unheard: true, zeros: zeros{padded: map[string]string{}}, moves: moves{left: map[mark]move{}}}
+		s = &survey{things: c.things, unheard: true, zeros: zeros{padded: map[string]string{}}, moves: moves{left: map[mark]move{}}}
 		if c.mapping.Snapshot {
 			loaded, err := c.source.Loaded(ctx, client.Snapshot{Boot: record.ImportBoot + c.mapping.Feed, Issuer: c.issuer()})
 			if err != nil {
@@ -122,6 +123,7 @@ func (s *survey) compare(p *pass, statements []*statement) map[string]bool {
 		s.moves.find(p, statements)
 	}
 	apart, mine, others := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	gone := p.goneThings()
 	for key, h := range p.facts {
 		if len(h.Standing) > 0 || h.Ended != nil || h.Repeat != nil { // or it has only a revision to pass
 			s.anchor = s.anchor.or(anchor{key, h.KeptHome})
@@ -132,7 +134,7 @@ func (s *survey) compare(p *pass, statements []*statement) map[string]bool {
 			if uncited && !l.Weak && (p.mapping.Snapshot || !p.mapping.TimesRows()) {
 				p.lists[p.listOf(l)] = true
 			}
-			if p.mapping.Snapshot && !seq(l.Seq).gone() && l.Value.Kind != record.Withdrawn {
+			if p.mapping.Snapshot && !seq(l.Seq).gone() && !gone[key.Thing] && l.Value.Kind != record.Withdrawn {
 				others[key.Thing] = true
 			}
 			if l.List.Mine || p.series != "" {
@@ -156,7 +158,7 @@ func (s *survey) compare(p *pass, statements []*statement) map[string]bool {
 	}
 	for rows := range runs(statements, sameThing) {
 		if slices.ContainsFunc(rows, func(row *statement) bool {
-			return p.facts[answer.Key{Thing: row.Thing, Attribute: row.Attribute}] != nil
+			return isKnown(p.facts[answer.Key{Thing: row.Thing, Attribute: row.Attribute}])
 		}) {
 			s.known++
 		}
@@ -170,6 +172,11 @@ func (s *survey) compare(p *pass, statements []*statement) map[string]bool {
 	}
 	s.apart += len(apart)
 	return mine
+}
+
+// isKnown reports whether the feed has had a fact. The doubts of a poll that was refused do not count, or the next would pass the same guard.
+func isKnown(h *answer.Listed) bool {
+	return h != nil && (len(h.Doubts) == 0 || len(h.Standing) > 0 || h.Ended != nil || h.Repeat != nil)
 }
 
 // watch returns what takes in a share's reports.
@@ -219,16 +226,16 @@ func latest(a, b time.Time) time.Time {
 // isVouched reports whether the loader has said that the file is the feed's list.
 // --whole is routine for a format that marks no end, so there it vouches for nothing else.
 func (f *File) isVouched() bool {
-	return f.options.Replace || f.options.Whole && f.about.Ends && !f.options.Polled
+	return f.options.Replace || f.options.Whole && f.about.Ends && !f.isPolled()
 }
 
 // doubtLikeness returns ErrOtherList if a snapshot has next to nothing in common with its feed.
 func (f *File) doubtLikeness(s *survey, lacked lacking) error {
-	keptApart := s.wholeAt.Before(s.apartAt) && s.common*unlike < min(f.things, s.apart)
+	keptApart := s.wholeAt.Before(s.apartAt) && s.common*unlike < min(s.things, s.apart)
 	switch {
-	case !f.isVouched() && lacked.all >= leastOtherList && s.known*unlike < min(f.things, lacked.all):
-		return fmt.Errorf("%w: the feed knows %d of its %d things, and lists %d others", ErrOtherList, s.known, f.things, lacked.all)
-	case !f.options.Replace && lacked.theirs > 0 && (s.known*unlike < min(f.things, lacked.theirs) || keptApart):
+	case !f.isVouched() && lacked.all >= leastOtherList && s.known*unlike < min(s.things, lacked.all):
+		return fmt.Errorf("%w: the feed knows %d of its %d things, and lists %d others", ErrOtherList, s.known, s.things, lacked.all)
+	case !f.options.Replace && lacked.theirs > 0 && (s.known*unlike < min(s.things, lacked.theirs) || keptApart):
 		return fmt.Errorf("%w: it lacks %d things that other sources of your authority listed under its feed, such as %.80q", ErrOtherList, lacked.theirs, lacked.such)
 	}
 	return nil
@@ -243,12 +250,14 @@ func (f *File) doubt(s *survey) error {
 		return nil
 	case unalike != nil:
 		return unalike
-	case f.options.Whole && !f.options.Polled || f.options.Replace:
+	case f.IsPart() && !f.about.Ends:
+		return fmt.Errorf("%w: %s, and it has no %s for %.80q; take that line out if it is wrong", ErrCutShort, f.page(), s.lacks.Attribute, s.lacks.Thing)
+	case f.options.Whole && !f.isPolled() || f.options.Replace:
 		return nil
 	case f.values == 0 && !f.options.Whole:
 		return fmt.Errorf("%w: nothing in it is in force, and the feed has %s for %.80q", ErrCutShort, s.lacks.Attribute, s.lacks.Thing)
 	case f.about.Page != "":
-		return fmt.Errorf("%w: its %.80s says that it is one page of a longer list, and it has no %s for %.80q", ErrCutShort, f.about.Page, s.lacks.Attribute, s.lacks.Thing)
+		return fmt.Errorf("%w: %s, and it has no %s for %.80q", ErrCutShort, f.page(), s.lacks.Attribute, s.lacks.Thing)
 	case !f.about.Ends && !f.options.Whole:
 		return fmt.Errorf("%w: it has no %s for %.80q", ErrCutShort, s.lacks.Attribute, s.lacks.Thing)
 	case s.going.all >= leastHalved && s.going.all > s.known:

@@ -19,7 +19,10 @@ type zeros struct {
 
 func (z *zeros) find(p *pass, statements []*statement) {
 	known := map[string]bool{}
-	for key := range p.facts {
+	for key, h := range p.facts {
+		if !isKnown(h) {
+			continue
+		}
 		known[key.Thing] = true
 		if bare := p.mapping.Unpadded(key.Thing); bare != key.Thing && !lists(statements, key.Thing) {
 			z.padded[bare] = key.Thing

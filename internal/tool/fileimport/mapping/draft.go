@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -32,13 +34,16 @@ const (
 )
 
 var (
-	idName      = regexp.MustCompile(`(?i)(^|[^a-z])(id|number)([^a-z]|$)|(id|number|code|key|[^a-z]no)$`)
-	rowNumber   = regexp.MustCompile(`(?i)(^|\.)(objectid|fid|oid)$`)
-	longitude   = regexp.MustCompile(`(?i)(^|[^a-z])(lon|lng|long|longitude)$|^x$`)
-	latitude    = regexp.MustCompile(`(?i)(^|[^a-z])(lat|latitude)$|^y$`)
-	notInAName  = regexp.MustCompile(`[^\pL\pN]+`)
-	errSampled  = errors.New("enough rows have been read")
-	errNoColumn = errors.New("it has no list of rows with two columns or more")
+	idName         = regexp.MustCompile(`(?i)(^|[^a-z])(id|number)([^a-z]|$)|(id|number|code|key|[^a-z]no)$`)
+	rowNumber      = regexp.MustCompile(`(?i)(^|\.)(objectid|fid|oid)$`)
+	longitude      = regexp.MustCompile(`(?i)(^|[^a-z])(lon|lng|long|longitude)$|^x$`)
+	latitude       = regexp.MustCompile(`(?i)(^|[^a-z])(lat|latitude)$|^y$`)
+	exactLongitude = regexp.MustCompile(`(?i)(^|\.)(lon|lng|long|longitude)$`)
+	exactLatitude  = regexp.MustCompile(`(?i)(^|\.)(lat|latitude)$`)
+	leadingDigits  = regexp.MustCompile(`\d+`)
+	notInAName     = regexp.MustCompile(`[^\pL\pN]+`)
+	errSampled     = errors.New("enough rows have been read")
+	errNoColumn    = errors.New("it has no list of rows with two columns or more")
 )
 
 // Draft returns a mapping for a file, for a person to finish. It guesses nothing that could lift a warning.
@@ -83,13 +88,20 @@ func Draft(name string, file []byte) (string, error) {
 	say("\n[thing]\nid = %s # it must never pass from one thing to another", quoted(id))
 	say(`prefix = "thing/" # the kind, and whose ids these are, such as "shelter/county-"`)
 	say("\n[time]\nzone = \"UTC\" # of times with no offset\naccuracy = \"10m\"")
-	named := func(name *regexp.Regexp) func(sampled) bool {
-		return func(c sampled) bool { return name.MatchString(c.name) && len(c.values) > 0 }
+	degrees := func(name *regexp.Regexp, most float64) func(sampled) bool {
+		return func(c sampled) bool { return name.MatchString(c.name) && c.areMostlyWithin(most) }
+	}
+	// A column that is only named like one, as county_long is, comes second.
+	coordinate := func(exact, like *regexp.Regexp, most float64) string {
+		if name := take(degrees(exact, most)); name != "" {
+			return quoted(name)
+		}
+		return quoted(take(degrees(like, math.Inf(1)))) + " # check that it is the right column"
 	}
 	if shape := take(func(c sampled) bool { return c.name == "geometry" }); shape != "" {
 		say("\n[location]\ngeometry = %s\nwrong = \"omit\"", quoted(shape))
-	} else if slices.ContainsFunc(columns, named(longitude)) && slices.ContainsFunc(columns, named(latitude)) {
-		say("\n[location]\nlongitude = %s\nlatitude = %s\nwrong = \"omit\"", quoted(take(named(longitude))), quoted(take(named(latitude))))
+	} else if slices.ContainsFunc(columns, degrees(longitude, math.Inf(1))) && slices.ContainsFunc(columns, degrees(latitude, math.Inf(1))) {
+		say("\n[location]\nlongitude = %s\nlatitude = %s\nwrong = \"omit\"", coordinate(exactLongitude, longitude, 180), coordinate(exactLatitude, latitude, 90))
 	}
 	seen := map[string]bool{"": true}
 	for _, c := range columns {
@@ -118,6 +130,17 @@ func (c sampled) areNumbers() bool {
 		_, err := cell.Number(text, "")
 		return err != nil || len(text) > 1 && text[0] == '0' && text[1] != '.' && text[1] != ','
 	})
+}
+
+// areMostlyWithin reports whether most of the column's values have a number, and its whole part is within a bound.
+func (c sampled) areMostlyWithin(bound float64) bool {
+	within := 0
+	for _, text := range c.values {
+		if n, err := strconv.ParseFloat(leadingDigits.FindString(text), 64); err == nil && n <= bound {
+			within++
+		}
+	}
+	return 2*within > len(c.values)
 }
 
 // reading returns the setting that says how the column is read.

@@ -82,11 +82,12 @@ type Term struct {
 type Plan struct {
 	Thing, Attribute string
 	Value            record.Value // zero if it cannot be read
+	Blank            bool         // its cell is, so it plans nothing and calls nothing off
 	Begins           time.Time    // at the earliest
 	By               time.Time    // a list that is any later shows that it did not begin, or is over
 }
 
-// plansOf returns the starts of a row that is not in force. One that may have passed in another zone goes by the mapping's.
+// plansOf returns the starts of a row that are to come. One that may have passed in another zone goes by the mapping's, if the row is not in force.
 func (m *Mapping) plansOf(cells []table.Cell, now time.Time) (plans []Plan) {
 	s, err := m.scheduleOf(cells)
 	for _, i := range s {

@@ -27,7 +27,7 @@ type Reading struct {
 	Unlisted     bool   // there is a crosswalk, and the id is not in it
 	Lapsed       bool   // it is outside its period, so some of its values are left out
 	Term         Term
-	Planned      []Plan // of its attributes whose period is yet to begin
+	Planned      []Plan // the starts of its period that are to come
 	Skips        Skips  // what a message's row had that is left out
 	Unplaced     error  // why its location was left out
 	Point        orb.Point
@@ -77,18 +77,22 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 		return err
 	}
 	var plans []Plan
-	if r.Term = term; phase == outside {
+	if r.Term = term; m.period != nil && phase != overdue {
 		plans = m.plansOf(cells, now)
 	}
 	for i := range m.attributes {
-		if a := &m.attributes[i]; a.periodic && phase != current && cells[a.column].Text != "" {
-			for _, p := range plans {
-				if v, err := m.value(a, cells[a.column]); err == nil {
-					p.Value = v
-				}
-				p.Thing, p.Attribute = o.Thing, a.name
-				r.Planned = append(r.Planned, p)
+		a := &m.attributes[i]
+		if !a.periodic {
+			continue
+		}
+		for _, p := range plans {
+			if v, err := m.value(a, cells[a.column]); err == nil && cells[a.column].Text != "" {
+				p.Value = v
 			}
+			p.Thing, p.Attribute, p.Blank = o.Thing, a.name, cells[a.column].Text == ""
+			r.Planned = append(r.Planned, p)
+		}
+		if phase != current && cells[a.column].Text != "" {
 			cells[a.column], r.Lapsed = table.Cell{}, true
 		}
 	}
@@ -117,8 +121,8 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 			r.Observations = append(r.Observations, o)
 		}
 	}
-	if location == nil && r.Original == "" && m.idPattern == nil && strings.ContainsAny(id, "lLwW") && !m.hasState(cells) {
-		r.MaybeTotal = totalLike.MatchString(id)
+	if location == nil && r.Original == "" && m.idPattern == nil && strings.ContainsAny(id, "lLwWmM") && !m.hasState(cells) {
+		r.MaybeTotal = totalLike.MatchString(id) || slices.ContainsFunc(strings.Split(id, "/"), isSum)
 		// Zeros are the sum of any other zeros, which says nothing of a name like Total Fitness.
 		if !r.MaybeTotal && totalWord.MatchString(id) && slices.ContainsFunc(r.Observations, func(o intake.Observation) bool {
 			return o.Value.Kind == record.Number && o.Value.Mant != 0
@@ -198,6 +202,9 @@ var (
 		`countie|citie|town|municipalitie|parishe|district|region|area|zone|state|province|utilitie|customer|outage|road|bridge|station|hospital|school)s)?)$`)
 )
 
+// isSum reports whether a part of an id is a word for a total that is also a common code, as of Summit County. Only the numbers can tell.
+func isSum(part string) bool { return strings.EqualFold(part, "sum") }
+
 func (m *Mapping) readID(cells []table.Cell) (id string, err error) {
 	for i, column := range m.id {
 		part := plain(cells[column])
@@ -212,7 +219,7 @@ func (m *Mapping) readID(cells []table.Cell) (id string, err error) {
 		case m.idPattern != nil:
 		case rewritten != nil:
 			err = fmt.Errorf("%w; if it is right, set pattern under [thing]", rewritten)
-		case part[0] > '9' && totals.MatchString(part):
+		case part[0] > '9' && totals.MatchString(part) && !isSum(part):
 			return "", ErrTotal
 		}
 		if err != nil {

@@ -34,6 +34,11 @@ func (s Scope) Reads(name string) bool {
 	return slices.ContainsFunc(s.attributes, func(a attribute) bool { return a.name == name })
 }
 
+// OutlastsItsRow reports whether a thing that has gone from the list is given any value.
+func (s Scope) OutlastsItsRow() bool {
+	return slices.ContainsFunc(s.attributes, func(a attribute) bool { return a.gone != withdrawn })
+}
+
 // Names reports whether the mapping could give a row the name that another did, with a crosswalk or without.
 func (s Scope) Names(thing string, byCrosswalk bool) bool {
 	id, prefixed := strings.CutPrefix(thing, s.prefix)

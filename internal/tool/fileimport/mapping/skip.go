@@ -83,3 +83,23 @@ func (all Skips) MayWarn(rule *treaty.Rule, v record.Value) bool {
 		return s.Value == nil || rule.NeedsEvidence(new(rule.Read(*s.Value))) && rule.Lifts(v, *s.Value)
 	})
 }
+
+// WordsOf returns what a wrong row says of its thing, cell by cell. A cell that cannot be read gives a withdrawal, and a blank one gives nothing.
+func (m *Mapping) WordsOf(cells []table.Cell, now time.Time) (all []intake.Observation) {
+	row := m.skipOf(cells, now)
+	for i := range m.attributes {
+		a := &m.attributes[i]
+		o := intake.Observation{Thing: row.Thing, Attribute: a.name, ObservedAt: row.At, HomeOnly: m.HomeOnly}
+		c, err := m.tidy(at(cells, a.column))
+		if err == nil && c.Text == "" {
+			continue
+		} else if err == nil {
+			o.Value, err = m.value(a, c)
+		}
+		if err != nil {
+			o.Value, o.Withdrawn = record.Value{}, true
+		}
+		all = append(all, o)
+	}
+	return all
+}

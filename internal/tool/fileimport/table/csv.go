@@ -44,6 +44,7 @@ func readCSV(text io.Reader, shapes []Shape, yield func(*Row) error) (about Abou
 	row := Row{Shape: h.shape, Cells: make([]Cell, len(shape))}
 	about.Absent, about.Header, about.HeaderRow = h.absent(), h.cleaned(), max(above, 1)
 	var ends rowEnds
+	rows := 0
 	for {
 		source.sinceRow = 0
 		record, err := records.Read()
@@ -59,9 +60,12 @@ func readCSV(text io.Reader, shapes []Shape, yield func(*Row) error) (about Abou
 		} else if h.skips(record) {
 			continue
 		} else if h.isRemark(record) || isHashtags(record) {
-			about.Remarks++
+			if about.Remarks++; showsCut(record[0], rows) {
+				about.Page = fmt.Sprintf("remark %.60q", record[0])
+			}
 			continue
 		} else {
+			rows, about.Page = rows+1, ""
 			line, _ := records.FieldPos(0)
 			row.Number, row.Err, row.Jumbled = above+line, nil, ""
 			if err := h.checkOrder(row.Number, record); err != nil {

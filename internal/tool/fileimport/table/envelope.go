@@ -2,6 +2,7 @@ package table
 
 import (
 	"regexp"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -20,7 +21,36 @@ var (
 	otherMatter = regexp.MustCompile(`update($|[^s])|refresh|poll($|[^s])|time|utc|zoneoffset|seconds|info$|customer|population|capacity|beds|bytes|account|quota|ratelimit`)
 	// paging matches the words that are about pages, whatever stands beside them.
 	paging = regexp.MustCompile(`page|cursor|token|link|more|truncat|incomplete|timedout`)
+
+	// What they call the members that tell of a failure, and those that say how a call went.
+	failure = regexp.MustCompile(`^(has|is)?(err|errors?|exceptions?|faults?|failed|failures?)(message|msg|code|text|description)?$`)
+	success = regexp.MustCompile(`^(is)?(success(ful)?|succeeded|ok)$`)
+	outcome = regexp.MustCompile(`^(status(code)?|code|state|result|remark)$`)
+	// trouble matches the words of a failure or a cut, and noTrouble what stands in their place.
+	trouble   = regexp.MustCompile(`(?i)\b(error[es]?|erreur|fehler|fatal|traceback|fail(ed|ure)?|aborted|truncated|timed? ?out|limit .*reached)\b|exception\b`)
+	noTrouble = regexp.MustCompile(`(?i)^(none|null|no|no errors?|ok|success|0+|200)$`)
+	rowsSaid  = regexp.MustCompile(`^\(?(\d+) (rows?|records?)\b`)
 )
+
+// showsFailure reports whether a member of a list's envelope shows that its publisher could not make all of it.
+func showsFailure(name string, v gjson.Result) bool {
+	switch {
+	case failure.MatchString(name):
+		return isSet(v) && !noTrouble.MatchString(v.String()) && !noTrouble.MatchString(v.Get("code").String())
+	case success.MatchString(name):
+		return v.Type == gjson.False || v.Str == "false"
+	}
+	return outcome.MatchString(name) && (trouble.MatchString(v.Str) || strings.HasSuffix(name, "code") && v.Int() >= 500 && v.Int() < 600)
+}
+
+// showsCut reports whether a remark after the last of so many rows shows that there are others.
+func showsCut(remark string, rows int) bool {
+	if said := rowsSaid.FindStringSubmatch(remark); said != nil {
+		n, _ := strconv.Atoi(said[1]) // too large a number gives the largest
+		return n > rows
+	}
+	return trouble.MatchString(remark)
+}
 
 // showsPage reports whether a member of a list's envelope shows that there are other rows.
 func showsPage(name string, v gjson.Result, rows float64) bool {
@@ -40,7 +70,7 @@ func showsPage(name string, v gjson.Result, rows float64) bool {
 	return rowCount.MatchString(name) && n > rows
 }
 
-// pageMark returns the member of a list's envelope that shows the list to be one page of several, or "".
+// pageMark returns the member of a list's envelope that shows the list to be one page of several or the rest of a failure, or "".
 func pageMark(envelope gjson.Result, rows int, depth int) (mark string) {
 	const deepest = 5
 	if depth > deepest || !envelope.IsObject() && !envelope.IsArray() {
@@ -51,7 +81,7 @@ func pageMark(envelope gjson.Result, rows int, depth int) (mark string) {
 		if name == "rel" { // a link, which names its relation in a value
 			key, name = v, strings.Map(lowerLetter, v.Str)
 		}
-		if showsPage(name, v, float64(rows)) {
+		if showsPage(name, v, float64(rows)) || depth <= 1 && showsFailure(name, v) {
 			mark = `"` + key.Str + `"`
 		} else {
 			mark = pageMark(v, rows, depth+1)

@@ -108,7 +108,7 @@ type LastCell struct{ Name, Text string }
 type About struct {
 	Fields    []Cell   // all that Options.Fields lead to
 	Ends      bool     // its format marks the end of its rows
-	Page      string   // the member that shows it to be one page of a longer list
+	Page      string   // the member or closing remark that shows it to be a part of a longer list
 	CRS       string   // the coordinate system that it names
 	Absent    []int    // the columns of its shape that it lacks
 	Header    []string // of a grid

@@ -1,0 +1,13 @@
+# A CAP feed was taken or refused as one
+
+**What.** One wrong test message kept out every warning, and IPAWS's list could not be read. A second page was never read, nor a new message at a reused address. A poll that lacked an update still saved the cancellation beside it.
+
+**Found by** a model, as tester, on the real program.
+
+**Cause.** The reader stopped at the first error and ignored the feed's own links. Nothing told the loader what was missing.
+
+**Fix.** Each entry is read by itself, and next pages are followed. A missing message holds back the endings of the alerts that it may update. A link with no date is fetched at each poll.
+
+**Test.** `TestAWrongEntryKeepsOutNoOther`, `TestAMissingMessageHoldsBackOnlyTheEndingsThatItMayConcern` and `TestAFeedOfAlertsIsFollowedToItsLastPage`.
+
+**Cost.** While a link is dead, no alert from before its date ends. Undated links cost a call each at every poll.

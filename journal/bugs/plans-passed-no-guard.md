@@ -1,0 +1,13 @@
+# Planned closures passed none of the importer's guards
+
+**What.** A cut file, a first page, an empty poll or a blank cell called planned closures off, and their roads were clear once they began.
+
+**Found by** a model, as tester, on the real program.
+
+**Cause.** Any file with no wrong row could call a plan off.
+
+**Fix.** The plans that a file lacks count as things that would go, and meet a snapshot's guards. A blank cell calls nothing off, and a plan that has begun gives way only to a reading.
+
+**Test.** `TestAPlanIsCalledOffOnlyByAFileThatCouldLiftItsClosure` and `TestNoPollLiftsWhatTheTrueListHas`.
+
+**Cost.** A CSV file needs `--whole` to call a plan off, and fails without it.

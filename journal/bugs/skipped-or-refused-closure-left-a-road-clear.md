@@ -1,0 +1,13 @@
+# A skipped or refused closure left its road clear
+
+**What.** A watcher skipped a row that said Flooded at every poll, with no alarm. A poll that a guard refused dropped all its new closures.
+
+**Found by** a model, as tester, on the real program.
+
+**Cause.** A wrong row only held back what its thing's other rows would lift, and a poll with skipped rows had no problem.
+
+**Fix.** A wrong row's warning, or its unreadable cell, is a doubt, and the poll is the feed's trouble. A refused poll's warnings are doubts too. To report them would have let the same list pass the guard at its next poll.
+
+**Test.** `TestNoWarningOfAPollIsDroppedInSilence`.
+
+**Cost.** A file with wrong rows asks once more what its feed has said. A doubt has no place, so a new thing is in the queue and on no map.
