@@ -1,11 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
+	"strings"
 
 	"example.org/entente/client"
 	"example.org/entente/internal/format/archive"
@@ -74,14 +77,21 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	var all client.Loaded
 	var failed error
 	chain, gap := chainOf(c.File)
-	for i, file := range chain { // a damaged one does not keep back the rest
+	if len(chain) > 1 {
+		// The last file's documents say which stores the network had by then. What is wrong with it is said when it is read whole.
+		loaded, _ := c.loadFile(ctx, c.File, restoreOpening)
+		all.Documents = loaded.Documents
+	}
+	for i, file := range chain {
 		restore := (*client.Client).RestoreBase
 		if i == len(chain)-1 {
 			restore = (*client.Client).Restore
 		}
 		loaded, err := c.loadFile(ctx, file, restore)
 		all.Add(loaded)
-		if failed = errors.Join(failed, err); ctx.Err() != nil || err != nil && loaded.Added+loaded.Held == 0 && loaded.Shortfall() == nil {
+		// No fault of one file keeps back the rest.
+		if failed = errors.Join(failed, err); i < len(chain)-1 && (ctx.Err() != nil || isOutOfReach(err)) {
+			failed = errors.Join(failed, fmt.Errorf("these were not read: %s", strings.Join(chain[i+1:], ", ")))
 			break
 		}
 	}
@@ -93,6 +103,21 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 		listReadmitted(ctx, api, os.Stderr)
 	}
 	return err
+}
+
+func restoreOpening(api *client.Client, ctx context.Context, r io.Reader) (client.Loaded, error) {
+	opening, err := archive.Opening(r)
+	if err != nil {
+		return client.Loaded{}, err
+	}
+	return api.RestoreBase(ctx, bytes.NewReader(opening))
+}
+
+// isOutOfReach reports whether no store would take a call, whatever it carried.
+func isOutOfReach(err error) bool {
+	_, answered := errors.AsType[*client.Error](err)
+	_, unanswered := errors.AsType[*net.OpError](err)
+	return answered && !client.Refused(err) || unanswered
 }
 
 func (c *loadFlags) load(ctx context.Context, load loader) error {

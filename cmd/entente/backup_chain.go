@@ -30,7 +30,8 @@ func linkAt(path string) (link, error) {
 }
 
 // chainOf returns the backups that a file adds to, from the full one, and then the file itself. It finds them in the file's
-// folder, under any names. If one is missing it fails, and returns those that follow the gap. Any other file is a chain by itself.
+// folder, under any names. Of the copies of one it takes a whole one, or else them all, since each may have what another lacks.
+// If one is missing it fails, and returns those that follow the gap. Any other file is a chain by itself.
 func chainOf(path string) ([]string, error) {
 	if !isRegular(path) {
 		return []string{path}, nil // a pipe can be read only once
@@ -45,19 +46,36 @@ func chainOf(path string) ([]string, error) {
 	}
 	chain, others := []string{path}, backupsIn(filepath.Dir(path), filepath.Dir(target))
 	for last.label.After != "" {
-		earlier, found := others[last.label.After]
-		if !found {
+		copies := others[last.label.After]
+		if len(copies) == 0 {
 			return chain, fmt.Errorf("%s adds to an earlier backup, which is not in its folder, or cannot be read", last.path)
 		}
 		delete(others, last.label.After)
-		chain, last = slices.Insert(chain, 0, earlier.path), earlier
+		if len(copies) > 1 {
+			if i := slices.IndexFunc(copies, func(l link) bool { return checkWhole(l.path) == nil }); i >= 0 {
+				copies = copies[i : i+1]
+			}
+		}
+		for _, last = range copies {
+			chain = slices.Insert(chain, 0, last.path)
+		}
 	}
 	return chain, nil
 }
 
+// checkWhole reads an archive to its signed end.
+func checkWhole(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return archive.ReadToEnd(f)
+}
+
 // backupsIn returns the archives of some folders, by their IDs. It passes over hidden files, which may be drafts.
-func backupsIn(folders ...string) map[string]link {
-	all := map[string]link{}
+func backupsIn(folders ...string) map[string][]link {
+	all := map[string][]link{}
 	for _, folder := range slices.Compact(folders) {
 		entries, _ := os.ReadDir(folder) // what cannot be listed is missing
 		for _, entry := range entries {
@@ -66,7 +84,7 @@ func backupsIn(folders ...string) map[string]link {
 				continue
 			}
 			if l, err := linkAt(path); err == nil {
-				all[l.label.ID()] = l
+				all[l.label.ID()] = append(all[l.label.ID()], l)
 			}
 		}
 	}
@@ -90,6 +108,11 @@ func checkBase(base, file string) error {
 		at, _ := linkTarget(path) // it has been read
 		if !isSameFile(filepath.Dir(at), filepath.Dir(target)) && !isSameFile(filepath.Dir(path), filepath.Dir(file)) {
 			return fmt.Errorf("%s must be in the same folder as %s, which it adds to", file, path)
+		}
+	}
+	for _, path := range chain[:len(chain)-1] { // the client reads the last
+		if err := checkWhole(path); err != nil {
+			return fmt.Errorf("%s adds to %s: %w; take a full backup", base, path, err)
 		}
 	}
 	return nil

@@ -38,3 +38,22 @@ func Ending(r io.Reader) ([]byte, error) {
 	}
 	return Part(a.Label, []Frame{last}), nil
 }
+
+// Opening returns an archive of what a backup has before its first block and its inventory, which is chiefly its documents. It needs no key.
+func Opening(r io.Reader) ([]byte, error) {
+	a, err := NewReader(r)
+	if err != nil {
+		return nil, err
+	}
+	var frames []Frame
+	for {
+		f, err := a.NextFrame()
+		if errors.Is(err, io.EOF) && len(frames) > 0 {
+			frames = frames[:len(frames)-1]
+		}
+		if err != nil || f.IsBlock() {
+			return Part(a.Label, frames), nil
+		}
+		frames = append(frames, f)
+	}
+}
