@@ -96,8 +96,9 @@ type Keeper struct {
 	challenging                 chan struct{}
 	relayedTurns                chan struct{} // see turnToCross
 
-	evidence evidence
-	tokens   tokens
+	evidence  evidence
+	tokens    tokens
+	canvasser canvasser
 }
 
 // A nudge wakes one loop. Nudges that come while it works count as one.

@@ -379,7 +379,12 @@ func TestHalvesOfALargeNetworkRejoin(t *testing.T) {
 		time.Sleep(time.Second)
 		divide(memnet.Silent)
 		time.Sleep(2 * time.Minute)
-		a, b := stores[0].now(), stores[11].now()
+		// The half that is no quorum cannot tell that it was not frozen, so it keeps an era and gives no stamp.
+		if _, stamps := stores[11].try(); stamps {
+			w.t.Error("the half without the first store tells the time")
+		}
+		floor, _ := stores[11].keeper.Floor()
+		a, b := stores[0].now(), observed{Reading: floor, era: stores[11].keeper.key(floor.Era)}
 		// The first committee is whichever stores were up first, so either half may have kept the era.
 		if a.Era > b.Era {
 			a, b = b, a

@@ -54,7 +54,9 @@ type wallSample struct {
 // add takes the next sample, and the total that the network has stated by then.
 func (w *wallWatch) add(next wallSample, stated int64) {
 	last, g := w.Last, &w.Gain
-	wall, counted, passed := next.WallMS-last.WallMS, (next.Counter.Elapsed - last.Counter.Elapsed).Milliseconds(), (next.Time.Lo - last.Time.Hi).Milliseconds()
+	// Each reading is cut to milliseconds, as the wall clock's is. To cut their difference would lose a part of one at every poll.
+	wall, counted := next.WallMS-last.WallMS, next.Counter.Elapsed.Milliseconds()-last.Counter.Elapsed.Milliseconds()
+	passed := next.Time.Lo.Milliseconds() - last.Time.Hi.Milliseconds()
 	sameBoot := w.running || next.Counter.Boot != "" && next.Counter.Boot == last.Counter.Boot && counted >= 0
 	switch {
 	case sameBoot && next.Era == last.Era:

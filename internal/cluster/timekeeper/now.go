@@ -159,7 +159,17 @@ func (c *confirmer) confirm(ctx context.Context) confirmation {
 		return confirmation{}
 	}
 	defer func(start time.Time) { c.usual += (time.Since(start) - c.usual) / 8 }(time.Now())
+	var others canvass
+	if k.canvasses(len(e.Members)) {
+		if others = k.canvass(ctx, e.ID); !others.quorate {
+			k.wantTend.send()
+			return confirmation{}
+		}
+	}
 	r, enough := c.byWitnesses(ctx, e), stretch(tight*k.crowd())
+	if r != nil && others.isAhead(r) {
+		r = nil
+	}
 	// A second try gets past time that jumped in mid-round.
 	for try := 0; try < 2 && (r == nil || r.ok() && r.agreed().width() > enough); try++ {
 		r = k.read(ctx, e.ID, e.Members, style{patience: straggle})
@@ -173,7 +183,7 @@ func (c *confirmer) confirm(ctx context.Context) confirmation {
 	} else if c.vague.IsZero() {
 		c.vague = time.Now()
 	}
-	if !r.ok() {
+	if !r.ok() || others.isAhead(r) && !k.bearsOut(ctx, e.ID, r) {
 		return confirmation{}
 	}
 	reading := r.agreed().reading(e.ID)

@@ -72,10 +72,15 @@ func (o *Order) Bracket(network string, token *Reading, arrival Reading, device 
 	default:
 		earliest, latest = device.timed(token, arrival)
 	}
+	era := EraKey{network, arrival.Era}
+	if token != nil && earliest > token.Earliest {
+		earliest = max(earliest-o.LostSince(era, token.Earliest), token.Earliest)
+	}
 	age := device.Age.Milliseconds()
 	earliest, latest = earliest-age-age/10, latest-age+age/10
-	if device.Accuracy == 0 || age > 0 { // a date has been placed by its label too, which a standstill makes late
-		latest = min(latest+o.LostSince(EraKey{network, arrival.Era}, latest), arrival.Latest)
+	// A date has been placed by its label too, which a standstill makes late, but only one of that era.
+	if device.Accuracy == 0 || age > 0 || latest < 0 {
+		latest = min(latest+o.LostSince(era, latest), arrival.Latest)
 	}
 	stamp := record.Stamp{Era: arrival.Era, Earliest: TickAtOrBefore(earliest), Latest: TickAtOrAfter(latest)}
 	if !stamp.Bounded() {

@@ -22,11 +22,12 @@ type LostTime struct {
 // A stall is what one LostTime adds to those before it.
 type stall struct {
 	LostTime
-	ms int64
+	ms    int64
+	first record.Era // the earliest on which it bears
 }
 
-// stallsOf returns each network's stalls, in order of time.
-func stallsOf(all []LostTime) map[string][]stall {
+// stallsOf returns each network's stalls, in order of time. The Order has its crossings.
+func (o *Order) stallsOf(all []LostTime) map[string][]stall {
 	stalls := map[string][]stall{}
 	for _, l := range slices.SortedFunc(slices.Values(all), func(a, b LostTime) int {
 		return cmp.Or(a.instant().compare(b.instant()), cmp.Compare(b.Total, a.Total), cmp.Compare(a.Since, b.Since))
@@ -36,10 +37,25 @@ func stallsOf(all []LostTime) map[string][]stall {
 			total = before[len(before)-1].Total
 		}
 		if inRange(l.At) && l.Total > total {
-			stalls[l.Era.Network] = append(before, stall{l, min(l.Total-total, MaxMS)})
+			stalls[l.Era.Network] = append(before, stall{l, min(l.Total-total, MaxMS), o.firstMeasured(EraKey{l.Era.Network, l.Since})})
 		}
 	}
 	return stalls
+}
+
+// firstMeasured returns the earliest era that is related to one both ways. Its reports age by the same clocks, whether or not any store then watched its own.
+func (o *Order) firstMeasured(era EraKey) record.Era {
+	first, seen := era.Era, map[EraKey]bool{era: true}
+	for next := []EraKey{era}; len(next) > 0; next = next[1:] {
+		for _, c := range o.home[next[0]] {
+			for _, end := range []EraKey{c.A, c.B} {
+				if !c.OneWay && !seen[end] {
+					first, seen[end], next = min(first, end.Era), true, append(next, end)
+				}
+			}
+		}
+	}
+	return first
 }
 
 func (l LostTime) instant() Instant { return Instant{l.Era, l.At} }
@@ -86,12 +102,23 @@ func (o *Order) LostSince(era EraKey, ms int64) int64 {
 // lostAfter returns what was found to be lost after an instant, and may bear on an era of that network.
 func (o *Order) lostAfter(era record.Era, t Instant) (ms int64) {
 	for _, s := range slices.Backward(o.stalls[t.Network]) {
-		if s.instant().compare(t) < 0 {
+		if o.isPast(s, t) {
 			break
 		}
-		if s.Since <= era {
+		if s.first <= era {
 			ms = min(ms+s.ms, MaxMS)
 		}
 	}
 	return ms
+}
+
+// isPast reports whether a stall had been stated by an instant. A stamp can lie before its own era began, and so before what an earlier era stated.
+func (o *Order) isPast(s stall, t Instant) bool {
+	if s.Era.Era >= t.Era {
+		return s.instant().compare(t) < 0
+	}
+	if then, related := o.Home(t.EraKey).Floor(t.MS, o.Home(s.Era)); related {
+		return s.At < then
+	}
+	return t.MS >= 0
 }

@@ -74,7 +74,7 @@ func NewOrder(e Evidence) *Order {
 	for _, s := range o.slips {
 		fmt.Fprintf(hash, "slip %q %d %d %d\n", s.Era.Network, s.Era.Era, s.At, s.MS)
 	}
-	o.stalls = stallsOf(e.LostTimes)
+	o.stalls = o.stallsOf(e.LostTimes)
 	for _, l := range o.LostTimes() {
 		fmt.Fprintf(hash, "lost %q %d %d %d %d\n", l.Era.Network, l.Era.Era, l.At, l.Since, l.Total)
 	}
