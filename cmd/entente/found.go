@@ -145,6 +145,7 @@ func (c *syncCmd) Run(ctx context.Context) error {
 	}
 	var said string
 	if err = s.Fetch(ctx, c.URL, false); err == nil {
+		warnOfOneStore(s)
 		said, err = c.declare(s.Network, "")
 	}
 	if err == nil {
@@ -153,7 +154,9 @@ func (c *syncCmd) Run(ctx context.Context) error {
 	if err == nil {
 		err = s.Commit(ctx)
 	}
-	if err == nil {
+	if err == nil && s.FromOneStore {
+		fmt.Printf("The running network has the folder's %d documents.%s\n", len(s.State.Held()), said)
+	} else if err == nil {
 		fmt.Printf("The folder and the running network hold the same %d documents.%s\n", len(s.State.Held()), said)
 	}
 	return err

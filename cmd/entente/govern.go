@@ -91,8 +91,15 @@ func (g *governed) read(ctx context.Context, look func(*admin.Session) error) er
 			}
 			return fmt.Errorf("%w; nothing was changed; if no node runs yet, add --offline", err)
 		}
+		warnOfOneStore(s)
 	}
 	return look(s)
+}
+
+func warnOfOneStore(s *admin.Session) {
+	if s.FromOneStore {
+		fmt.Fprintln(os.Stderr, "Warning: no majority of the stores answered, so this goes by one store, which may lack recent revocations, pauses and other changes. Run it again once a majority is up.")
+	}
 }
 
 // readDocuments reads files of documents, and checks that each is whole.

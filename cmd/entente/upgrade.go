@@ -65,7 +65,7 @@ func (c *upgradeStatusCmd) Run(ctx context.Context) error {
 	case next > status.ClusterVersion:
 		fmt.Printf("Every node is ready for %d: run 'entente upgrade finish FOLDER'.\n", next)
 	default:
-		fmt.Println("No node that answers serves a later one.")
+		fmt.Println("No node serves a later one.")
 	}
 	return nil
 }

@@ -91,6 +91,9 @@ func TestARehearsalLeavesTheRealNetworkAndItsPartnerAlone(t *testing.T) {
 					if room.api().CarryOut(w.Context(), new(bytes.Buffer), partner.name, true) == nil {
 						w.Error("the rehearsal writes a file for the partner")
 					}
+					if room.api().Evidence(w.Context(), new(bytes.Buffer), "road/0") == nil {
+						w.Error("the rehearsal signs evidence")
+					}
 					if room.api().Backup(w.Context(), new(bytes.Buffer)) == nil {
 						w.Error("the rehearsal writes a backup")
 					}

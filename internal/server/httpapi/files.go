@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -171,7 +172,13 @@ func judgeCase(state *metadata.State, at evidence.Moment, in *caseQuery, receipt
 	return c, nil
 }
 
+// A rehearsal has the real network's keys, so it signs nothing that people keep as proof.
+var errRehearsal = problem(http.StatusConflict, "this is a rehearsal, and what it signs would pass for the real network's")
+
 func (s fileRoutes) evidence(ctx context.Context, out *stream, in *caseQuery) error {
+	if s.Board.State().Rehearses() {
+		return errRehearsal
+	}
 	return s.renderCase(ctx, out, in, maxEvidence, func(c *evidence.Case) ([]byte, error) { return c.Bundle(s.Identity) })
 }
 

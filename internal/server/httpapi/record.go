@@ -26,6 +26,9 @@ func routeRecord(s *Server) {
 }
 
 func (s recordRoutes) record(ctx context.Context, out *stream, in *recordQuery) error {
+	if s.Board.State().Rehearses() {
+		return errRehearsal
+	}
 	w := incident.Writer{
 		Scope: incident.Scope{From: in.From.UTC(), To: in.To.UTC(), HomeOnly: in.HomeOnly},
 		Stale: in.Stale, Reader: s.reader, Policy: s.Store.Policy, Home: s.Identity.Network, Signer: s.Identity,

@@ -89,6 +89,8 @@ type table struct {
 	batch    []row
 	group    load
 
+	numbered []record.Record // the last that were no twins, all of one fact and number
+
 	thing   string
 	place   whereabouts
 	waiting []row // of the thing, until its place is known
@@ -125,11 +127,33 @@ func (t *table) shows(r *record.Record, policy *verdict.Policy) bool {
 	return !r.IsNotice() && (t.Scope.HomeOnly || !r.HomeOnly && !policy.Sharing.Of(r.Thing).Guarded)
 }
 
+// isTwin reports whether the first of some records is one form of a report that was held at home and released, and the other has the row.
+// The two have one number, and so come together. The released one has the row, unless an earlier run has given it to the other.
+func (t *table) isTwin(rest []record.Record) bool {
+	r := &rest[0]
+	isNear := func(o *record.Record) bool {
+		return o.Seq == r.Seq && o.Teller.Session == r.Teller.Session && o.Thing == r.Thing && o.Attribute == r.Attribute
+	}
+	isOther := func(o record.Record) bool { return o.HomeOnly != r.HomeOnly && o.ShareableID() == r.ShareableID() }
+	near := 1
+	for r.HomeOnly && near < len(rest) && isNear(&rest[near]) {
+		near++
+	}
+	if len(t.numbered) > 0 && !isNear(&t.numbered[0]) {
+		t.numbered = t.numbered[:0]
+	}
+	if slices.ContainsFunc(rest[1:near], isOther) || slices.ContainsFunc(t.numbered, isOther) {
+		return true
+	}
+	t.numbered = append(t.numbered, *r)
+	return false
+}
+
 func (t *table) add(ctx context.Context, run []record.Record) (err error) {
 	policy := t.Policy()
 	for i := 0; i < len(run) && err == nil; i++ {
 		r := &run[i]
-		if !t.shows(r, policy) {
+		if !t.shows(r, policy) || t.Scope.HomeOnly && t.isTwin(run[i:]) {
 			continue
 		}
 		if r.Thing != t.thing {

@@ -31,6 +31,8 @@ const (
 	formerTokensFile = "former.tokens"
 
 	callTimeout = 10 * time.Second
+	// majorityTimeout is how long a command that can do without a majority waits for one.
+	majorityTimeout = 5 * time.Second
 	// publishBatch keeps one request under the API's limit on size.
 	publishBatch = 2 << 20
 )
@@ -43,6 +45,8 @@ type Session struct {
 	OtherCA []byte
 	// Token is an operator's, for a folder with no root key. The folder's own is tried first.
 	Token string
+	// FromOneStore means that Fetch reached no majority, so the folder may lack what was published lately.
+	FromOneStore bool
 
 	dir   string
 	lock  *flock.Flock
@@ -98,19 +102,24 @@ func (s *Session) Pause(ctx context.Context, partner string) error {
 }
 
 // Fetch takes in the documents of the running network, from these stores or
-// else from those in the map. One store is enough, so that a map can be mended without
-// a majority, unless all are wanted.
+// else from those in the map. It asks a majority. Unless all are wanted it then makes do with
+// one store, so that a map can be mended without a majority, and sets FromOneStore.
 func (s *Session) Fetch(ctx context.Context, urls []string, all bool) error {
-	var options []client.ReadOption
-	if !all {
-		options = append(options, client.Stale())
-	}
 	if s.urls = urls; len(urls) == 0 {
 		s.urls = s.URLs()
 	}
 	var docs [][]byte
 	err := s.call(func(api *client.Client) (err error) {
-		docs, err = api.Documents(ctx, options...)
+		patient := ctx
+		if !all {
+			var cancel context.CancelFunc
+			patient, cancel = context.WithTimeout(ctx, majorityTimeout)
+			defer cancel()
+		}
+		docs, err = api.Documents(patient)
+		if s.FromOneStore = err != nil && !all && !client.Refused(err); s.FromOneStore {
+			docs, err = api.Documents(ctx, client.Stale())
+		}
 		return err
 	})
 	if _, unknown := errors.AsType[x509.UnknownAuthorityError](err); unknown {

@@ -11,14 +11,15 @@ import (
 	"example.org/entente/internal/cluster/metadata"
 )
 
-// NextVersion returns the cluster version that every node is ready for, or else what stands in the way. It is the one in force if none serves a later.
+// NextVersion returns the cluster version that every node is ready for, or else what stands in the way. It is the one in force if all answer, and none serves a later.
 func NextVersion(status *client.Upgrade) (int, error) {
 	next, wanted := status.ClusterVersion+1, false
 	var obstacles []string
 	for _, n := range status.Nodes {
 		switch wanted = wanted || n.Newest >= next; {
 		case n.Error != "":
-			obstacles = append(obstacles, n.Name+" does not answer, so start it or drain it")
+			// One that runs an earlier release may refuse the others' calls.
+			wanted, obstacles = true, append(obstacles, n.Name+" does not answer, so upgrade it, start it or drain it")
 		case n.Newest < next:
 			obstacles = append(obstacles, n.Name+" has yet to be upgraded")
 		case n.Preparing:
