@@ -38,4 +38,4 @@ The old rule asked only for the peers in reach, which may be none.
 
 ## What is left
 
-A store that returns with an empty disk confirms the others, and ends its suspicion. Its disk has certainly failed, so a rollback beside it would be two failures among three, which P1 excludes. A store that is only absent may be sound.
+A store that returned with an empty disk confirmed the others, and ended its suspicion. That was excused as two failures among three, but P1 has such a network say so. [It was mended later](bugs/emptied-store-confirmed-an-old-disk.md).

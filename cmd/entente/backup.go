@@ -52,6 +52,9 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if errors.Is(refused, errBeyond) {
+		showToNetwork(ctx, api, c.File)
+	}
 	if refused != nil {
 		refused = fmt.Errorf("%s was not replaced, because %w. If the network has lost data, restore that file. "+
 			"If not, or if backups still fail after that, move it away", c.File, refused)
@@ -77,6 +80,16 @@ func (c *backupCmd) write(ctx context.Context, api *client.Client, w io.Writer) 
 	return api.BackupAfter(ctx, w, earlier)
 }
 
+// showToNetwork has a store look into a backup that has more than the network, and so may show a rollback. A store does that before it adds to one.
+func showToNetwork(ctx context.Context, api *client.Client, path string) {
+	if f, err := os.Open(path); err == nil {
+		defer f.Close()
+		_ = api.BackupAfter(ctx, io.Discard, f) // the command fails either way
+	}
+}
+
+var errBeyond = errors.New("that the new backup lacks")
+
 // makeWay fails if a new backup must not take the name of an earlier file. It renames one that it cannot show to be needless.
 func makeWay(newer, older string) error {
 	if info, err := os.Stat(older); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 {
@@ -93,7 +106,7 @@ func makeWay(newer, older string) error {
 		return setAside(older, fmt.Sprintf("it cannot be read as a backup (%v)", err))
 	}
 	if records, documents := was.Extent.Beyond(now.Extent); records > 0 || documents > 0 {
-		return fmt.Errorf("it has at least %d records and %d documents that the new backup lacks", records, documents)
+		return fmt.Errorf("it has at least %d records and %d documents %w", records, documents, errBeyond)
 	}
 	// Counts prove nothing across a loss, since what was saved afterwards may make them up.
 	if was.Losses != now.Losses {

@@ -12,7 +12,8 @@ func init() {
 type acceptLossCmd struct{ remote }
 
 func (*acceptLossCmd) Help() string {
-	return `Use it only if there is no backup to restore. What had not crossed to a partner stays lost, revocations of readers included: run 'entente sync', and revoke again whoever was revoked, first.
+	return `Restore a backup instead, if there is one. What had not crossed to a partner stays lost, revocations of readers included: run 'entente sync', and revoke again whoever was revoked, first.
+If the network has found no loss, this declares that its disks were put back to an earlier state. So run it after any rollback, once you have restored what you can, and never on a sound network.
 
 Examples:
 
@@ -22,7 +23,7 @@ Examples:
 func (c *acceptLossCmd) Run(ctx context.Context) error {
 	api, err := c.connect()
 	if err == nil {
-		err = api.AcceptLoss(ctx)
+		err = api.AcceptRollback(ctx)
 	}
 	if err == nil {
 		fmt.Println("The network answers again. Every answer shows that it once lost data.")

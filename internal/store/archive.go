@@ -84,6 +84,9 @@ func (a Archives) Unvouched(b *block.Block) (lacking int64, is bool) {
 	return int64(frontier.Count(a.store.ledger.Lacks(b.Span))), true
 }
 
+// CheckListed suspects a rollback if no store has some of home's reports that a backup lists.
+func (a Archives) CheckListed(spans []frontier.Span) { a.store.Losses.CheckListed(spans) }
+
 // BeginRestore settles a map that a backup's documents show to have been reached, if stores that are gone hold it up.
 func (a Archives) BeginRestore(ctx context.Context, past *metadata.State) error {
 	return a.store.Losses.GoOnWithWhatRemains(ctx, past)

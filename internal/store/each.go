@@ -28,3 +28,8 @@ func (s *Store) QuickHolder(p record.Partition) string {
 
 // Lost fails while a partition may lack something that was saved.
 func (s *Store) Lost(p record.Partition) error { return s.Losses.UnlessWhole([]record.Partition{p}) }
+
+// MayBeUnconfirmed reports whether a read of one of a store's partitions could be unconfirmed. It is for a look that passes no barrier, and makes no call.
+func MayBeUnconfirmed(s *Store, p record.Partition) bool {
+	return s.Losses.Suspects([]record.Partition{p}) || slices.ContainsFunc(s.layout().Now.Replicas(p), func(name string) bool { return s.peer(name).isUnconfirmed(p) })
+}

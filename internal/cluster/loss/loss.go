@@ -10,6 +10,8 @@ import (
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/cluster/quorum"
+	"example.org/entente/internal/cluster/standing"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/alarm"
@@ -148,7 +150,8 @@ func (t *Tracker) Last() (last *answer.Loss) {
 	state := t.Board.State()
 	losses := state.OpenLosses()
 	if len(losses) == 0 {
-		losses = state.Suspicions()
+		// Beside one emptied disk nothing suggests a loss. The other replicas only stay unconfirmed, which answers say.
+		losses = slices.DeleteFunc(slices.Clone(state.Suspicions()), func(l metadata.Loss) bool { return l.Suspicion.Emptied })
 	}
 	if len(losses) == 0 {
 		losses = state.Losses()
@@ -164,9 +167,26 @@ func (t *Tracker) Last() (last *answer.Loss) {
 // ErrNoLoss means that there has never been a loss to end.
 var ErrNoLoss = errors.New("the network has no open loss")
 
-// End lets the network answer as whole again. how is metadata.Restored or metadata.Accepted.
-// Calling it again is harmless, since a client may put one call to several stores.
-func (t *Tracker) End(ctx context.Context, how string) error {
+// DeclareRollback takes an operator's word that the disks were put back to an earlier state. That can only have been before this
+// store started, so a loss that has been open or suspected since then already stands for it.
+func (t *Tracker) DeclareRollback(ctx context.Context) error {
+	if err := t.awaitLosses(ctx); err != nil {
+		return err
+	}
+	t.declaring <- struct{}{}
+	defer func() { <-t.declaring }()
+	state := t.Board.State()
+	sinceStart := func(l metadata.Loss) bool { return !l.Date().Before(t.Life.Began().Truncate(time.Second)) }
+	if len(state.OpenLosses())+len(state.Suspicions()) > 0 || t.beganInLoss || state.LossMark() != t.firstMark && slices.ContainsFunc(state.Losses(), sinceStart) {
+		return nil
+	}
+	loss := metadata.Loss{Partitions: record.AllPartitions(), Documents: true, RolledBack: true}
+	loss.Disks = []string{standing.DiskName(t.Peers.Self, quorum.Incarnation{Disk: t.Life})}
+	return t.Board.Publish(ctx, t.newLoss(loss))
+}
+
+// awaitLosses returns once this store knows of every loss that the stores can find by themselves.
+func (t *Tracker) awaitLosses(ctx context.Context) error {
 	if err := t.GoOnWithWhatRemains(ctx, nil); err != nil {
 		return err
 	}
@@ -174,7 +194,13 @@ func (t *Tracker) End(ctx context.Context, how string) error {
 	if err := t.AwaitReplicas(ctx); err != nil {
 		return err
 	}
-	if err := t.GatherDocuments(ctx); err != nil {
+	return t.GatherDocuments(ctx)
+}
+
+// End lets the network answer as whole again. how is metadata.Restored or metadata.Accepted.
+// Calling it again is harmless, since a client may put one call to several stores.
+func (t *Tracker) End(ctx context.Context, how string) error {
+	if err := t.awaitLosses(ctx); err != nil {
 		return err
 	}
 	state := t.Board.State()

@@ -61,6 +61,14 @@ func (t *Tracker) CheckRestored(blocks []block.Block) {
 	}
 }
 
+// CheckListed suspects a rollback if most replicas lack some of home's reports that a backup's inventory lists.
+// Only their seals could show that no copy of the network made them, so it declares none.
+func (t *Tracker) CheckListed(spans []frontier.Span) {
+	if q, _ := t.searchAmong(spans); q != nil {
+		_ = t.suspect(q) // there is nothing to store
+	}
+}
+
 // searchFor asks every store that may have a block. It returns nil if one has, or if a declared loss explains that none does.
 func (t *Tracker) searchFor(b *block.Block) *search {
 	state, l, log := t.Board.State(), t.Peers.Layout(), b.Span.Log

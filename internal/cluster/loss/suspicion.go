@@ -99,6 +99,11 @@ func describeSuspicion(home string, loss metadata.Loss) string {
 			"This ends by itself once that has handed them over, for which run 'entente sync FOLDER --url' with its URL. "+
 			"If its key is retired, restore what 'entente node salvage' finds there. After that, or if they were an exercise, run 'entente accept-loss'", home, machine)
 	}
+	if loss.Suspicion.Emptied {
+		return fmt.Sprintf("%s may lack saved reports, and its answers say so: %.200s lost its disk while another store had restarted, "+
+			"and only that disk could show that the other's was not an old one. If no disk was put back to an earlier state, or there is no backup, run 'entente accept-loss'. Otherwise restore one",
+			home, loss.Suspicion.Absent)
+	}
 	if store := loss.Suspicion.Absent; store != "" {
 		return fmt.Sprintf("%s may lack saved reports, and its answers say so: %.200s was away while its partitions were copied from a store that had restarted, "+
 			"and only it could show that this store's disk was not an old one. Start it, and this ends by itself. If it is gone for good, run 'entente accept-loss'", home, store)
@@ -108,8 +113,11 @@ func describeSuspicion(home string, loss metadata.Loss) string {
 			"Unless they may be forged, load that partner's file with 'entente carry import --trust-stolen-seals'. Either way, then run 'entente accept-loss'"
 	}
 	why := "a device holds a time token that none of its stores recalls, and that is dated after they started. It came from a copy or a former site, or else the stores' clocks are slow"
+	if c := new(clue); wire.Unmarshal(loss.Suspicion.Clue, c) == nil && c.Span != nil {
+		why = "a backup or a partner has reports of its own that none of its stores has"
+	}
 	if awaited := loss.Suspicion.Awaited; len(awaited) > 0 {
-		why = fmt.Sprintf("a partner or a device holds something of its own that no store in reach has. If %.200s comes back with it, this ends by itself", strings.Join(awaited, " or "))
+		why = fmt.Sprintf("a partner, a backup or a device holds something of its own that no store in reach has. If %.200s comes back with it, this ends by itself", strings.Join(awaited, " or "))
 	}
 	return fmt.Sprintf("%s may have been rolled back, and its answers say so: %s. Otherwise: %s", home, why, lossWayOut)
 }

@@ -69,6 +69,9 @@ type Tracker struct {
 	started   atomic.Pointer[watermark.Point] // a time by which this life had begun; nil until one is known
 	declaring chan struct{}                   // held while a rollback is declared or suspected
 
+	firstMark   string // the LossMark at the start
+	beganInLoss bool   // one was then open
+
 	mu          sync.Mutex
 	bequests    map[string]bequest  // by peer
 	refutations []metadata.Document // the ends of the suspicions whose clues this store had when it heard of them
@@ -78,6 +81,7 @@ type Tracker struct {
 // New returns a Tracker, which answers suspicions from then on.
 func New(c Config) *Tracker {
 	t := &Tracker{Config: c, declaring: make(chan struct{}, 1), bequests: map[string]bequest{}}
+	t.firstMark, t.beganInLoss = c.Board.State().LossMark(), len(c.Board.State().OpenLosses()) > 0
 	t.watchSuspicions()
 	t.Alarms.Watch(alarmDataLost, t.lossAlarms)
 	return t

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/quorum"
@@ -105,7 +106,7 @@ func (t *Tracker) checkToken(by timekeeper.Backer, m timekeeper.Moment) error {
 		if by.Left || !l.Names(by.Store) {
 			t.Alarms.Note(route.AlarmCopied, t.Identity.Network,
 				"A device has been served by a machine that %s had left, so a former site or a copy of %s has been running. It may have confirmed reports that the network lacks.", by.Store, t.Identity.Network)
-		} else if !answered || signer.Liable || q.byMost(isLiable) {
+		} else if (!answered || signer.Liable || q.byMost(isLiable)) && !isDismissed(state, m.Era) {
 			_ = t.suspect(q) // there is nothing to store
 		}
 		return nil
@@ -114,6 +115,14 @@ func (t *Tracker) checkToken(by timekeeper.Backer, m timekeeper.Moment) error {
 		return t.conclude(q)
 	}
 	return t.suspectWhereOld(state, q, parts)
+}
+
+// isDismissed reports whether an operator has ended a suspicion that a token of an era raised.
+func isDismissed(state *metadata.State, era record.Era) bool {
+	return slices.ContainsFunc(state.Losses(), func(loss metadata.Loss) bool {
+		var c clue
+		return loss.Suspicion != nil && wire.Unmarshal(loss.Suspicion.Clue, &c) == nil && c.Moment != nil && c.Moment.Era == era
+	})
 }
 
 func isLiable(r recollection) bool { return r.Liable }

@@ -45,7 +45,10 @@ type Suspicion struct {
 	// Stolen is given in their place if a partner holds what the network lacks, under a key that counts as stolen. It is how many did.
 	Stolen int `json:"stolen,omitempty"`
 	// Absent is given in their place if partitions were copied without that store, from a replica whose disk it alone could show to be old.
-	Absent string `json:"absent,omitempty"`
+	Absent string       `json:"absent,omitempty"`
+	Map    placement.ID `json:"map,omitempty"` // for which they were copied
+	// Emptied means that the store has come back without its disk, and has refilled from that replica. So it can show nothing.
+	Emptied bool `json:"emptied,omitempty"`
 }
 
 // HeldOutside reports whether the loss is a suspicion of reports that are known to be outside the network, and so in none of its backups.
@@ -53,7 +56,7 @@ func (l *Loss) HeldOutside() bool {
 	return l.Suspicion != nil && (l.Suspicion.Former != "" || l.Suspicion.Stolen > 0)
 }
 
-// OfAbsentStore reports whether the loss is a suspicion that the store of Suspicion.Absent can end.
+// OfAbsentStore reports whether the loss is a suspicion for want of the word of Suspicion.Absent.
 func (l *Loss) OfAbsentStore() bool { return l.Suspicion != nil && l.Suspicion.Absent != "" }
 
 // Date returns a time after which no life began that the loss took anything from, if the wall clocks are right.

@@ -10,7 +10,7 @@ import (
 // A copy rests on a majority of each earlier map. If that needs a replica whose disk may have gone back to a snapshot, what that has
 // forgotten may be only on a store that has not been heard. The map in force no longer asks the same stores, so no read would notice.
 
-// Unheard returns the stores that may alone hold what a copy from the present sources would lack, if those sources are enough for one.
+// Unheard returns the stores that may alone hold, or have held, what a copy from the present sources would lack, if those sources are enough for one.
 func (s *Set) Unheard(l peers.Layout, own Own, p record.Partition, gone Gone) (names []string) {
 	e := s.evidenceWith(own, l, p)
 	if !e.coversEarlierMaps(gone) {
@@ -22,7 +22,7 @@ func (s *Set) Unheard(l peers.Layout, own Own, p record.Partition, gone Gone) (n
 		replicas, sure, restarted := m.Replicas(p), 0, false
 		for _, name := range replicas {
 			switch source, heard := e.sources[name]; {
-			case !heard:
+			case !heard, source.Emptied:
 				silent = append(silent, name)
 			case source.Recovering:
 			case source.Unconfirmed:

@@ -24,6 +24,8 @@ type Durable struct {
 	Blank bool
 	// Emptied is set with Blank, and lasts until Refilled.
 	Emptied bool `cbor:",omitempty"`
+	// RefilledUnder is the map that was in force when the disk last ceased to be Emptied.
+	RefilledUnder placement.ID `cbor:",omitempty"`
 }
 
 // Copy returns the last that a replica finished.
@@ -105,8 +107,11 @@ func (s *Set) SuspectDisk() {
 }
 
 // NoteRefill brings Durable.Refilled up to date, and reports whether that changed it.
-func (s *Set) NoteRefill() bool {
+func (s *Set) NoteRefill(under placement.ID) bool {
 	news := !s.durable.Refilled && !slices.Contains(s.durable.Recovering[:], true)
+	if news && s.durable.Emptied {
+		s.durable.RefilledUnder = under
+	}
 	if news {
 		s.durable.Refilled, s.durable.Emptied = true, false
 	}

@@ -14,6 +14,7 @@ type Source struct {
 	CalledUnder placement.Addressing // likewise: under another, the name may mean another machine
 	MapUnsaved  bool                 // so after a restart it could take writes under an earlier one
 	Recovering  bool
+	Emptied     bool // it is Recovering, and has lost its notes of its peers too
 	Unconfirmed bool // it has restarted, and a replica that could show its disk to be old is yet to be heard
 	Copied      Copy
 	Disk        string // how a declared loss names its disk
@@ -41,11 +42,7 @@ const (
 // Coverage says whether a Recovering replica has got back all that it acknowledged.
 func (s *Set) Coverage(l peers.Layout, self string, p record.Partition) Coverage {
 	e, outcome := s.evidence(l, p), Covered
-	maps, _ := e.uncovered()
-	if maps[0].Parent == "" { // a new map of the root's may have other stores, and the replica must get back its documents too
-		maps = l.Maps()
-	}
-	for _, m := range maps {
+	for _, m := range e.toRefill() {
 		replicas := m.Replicas(p)
 		if heard, sound, _ := e.count(replicas); m.Holds(self, p) && sound <= len(replicas)-m.Majority(p) {
 			if outcome = Lost; heard < len(replicas)-1 {
@@ -54,6 +51,35 @@ func (s *Set) Coverage(l peers.Layout, self string, p record.Partition) Coverage
 		}
 	}
 	return outcome
+}
+
+// Unsure reports whether a Recovering replica's Coverage needs a source that is Unconfirmed, and if so which replicas have yet to be heard.
+func (s *Set) Unsure(l peers.Layout, self string, p record.Partition) (unsure bool, unheard []string) {
+	e := s.evidence(l, p)
+	for _, m := range e.toRefill() {
+		var silent []string
+		replicas, sure := m.Replicas(p), 0
+		for _, name := range replicas {
+			if source, heard := e.sources[name]; !heard && name != self {
+				silent = append(silent, name)
+			} else if heard && !source.Recovering && !source.Unconfirmed {
+				sure++
+			}
+		}
+		if m.Holds(self, p) && sure <= len(replicas)-m.Majority(p) {
+			unsure, unheard = true, append(unheard, silent...)
+		}
+	}
+	return unsure, unheard
+}
+
+// toRefill returns the maps under which a Recovering replica may have acknowledged something that no source has copied.
+func (e evidence) toRefill() []*placement.Map {
+	maps, _ := e.uncovered()
+	if maps[0].Parent == "" { // a new map of the root's may have other stores, and the replica must get back its documents too
+		return e.Maps()
+	}
+	return maps
 }
 
 // LostDisks returns the disks of a replica's sources that are Recovering too, and whether all of them are.

@@ -27,7 +27,7 @@ func (st *Standing) awaitsAbsent(l peers.Layout, p record.Partition) bool {
 			st.absentSince[p] = time.Now()
 		}
 		if st.Dead(name) || time.Since(st.absentSince[p]) > heardWithin {
-			st.undeclared[p] = &metadata.Loss{Disks: []string{disk}, Suspicion: &metadata.Suspicion{Absent: name}}
+			st.undeclared[p] = &metadata.Loss{Disks: []string{disk}, Suspicion: &metadata.Suspicion{Absent: name, Map: l.ID()}}
 		}
 		return true
 	}

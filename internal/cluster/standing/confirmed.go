@@ -20,9 +20,13 @@ type confirmations struct {
 }
 
 // CaughtUpWith notes that a replica holds all that a peer's had at some time in this life, and whether that was unconfirmed.
-func (st *Standing) CaughtUpWith(l peers.Layout, p record.Partition, peer string, unconfirmed bool) {
+// One that is emptied confirms no disk. See awaitsSuspicion for what it does before it counts again.
+func (st *Standing) CaughtUpWith(l peers.Layout, p record.Partition, peer string, unconfirmed, emptied bool) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
+	if emptied && !st.replicas.Durable().Recovering[p] {
+		return
+	}
 	c := &st.confirmations
 	if c.caughtUp == nil {
 		c.caughtUp = map[string]*record.PartitionSet{}

@@ -32,9 +32,10 @@ func (st *Standing) NoteRefusal(err error) {
 
 // Refilled reports whether the disk has been whole at some time since it was last put in doubt.
 func (st *Standing) Refilled() bool {
+	l := st.layout()
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	st.dirty = st.replicas.NoteRefill() || st.dirty
+	st.dirty = st.replicas.NoteRefill(l.ID()) || st.dirty
 	return st.replicas.Durable().Refilled
 }
 
@@ -147,7 +148,7 @@ func (st *Standing) TakeUndeclared() []metadata.Loss {
 	for _, key := range slices.Sorted(maps.Keys(losses)) {
 		loss := *losses[key]
 		// Each round of declarations keeps its partitions waiting, so one covers all that the store held.
-		if loss.Suspicion != nil {
+		if loss.Suspicion != nil && !loss.Suspicion.Emptied {
 			loss.Partitions = slices.Compact(slices.Sorted(slices.Values(append(heldBefore(st.layout(), loss.Suspicion.Absent), loss.Partitions...))))
 		}
 		all = append(all, loss)

@@ -111,6 +111,7 @@ func (st *Standing) Hear(l peers.Layout, p record.Partition, losses int, name st
 		case coverage == replica.Pending:
 		case coverage == replica.Lost && (!st.setAside[p] || !regained) && !declared(state, DiskName(st.Identity.Node, st.Incarnation), p):
 			st.undeclared[p] = st.lossOf(st.Identity.Node, p)
+		case coverage == replica.Covered && st.awaitsSuspicion(l, p):
 		case state == st.Board.Saved():
 			replicas.Recover(p)
 			st.confirmations.done[p], st.dirty = !st.confirmations.borrowed[p], true

@@ -93,6 +93,7 @@ type Standing struct {
 	seen        quorum.Incarnations
 	undeclared  [record.Partitions]*metadata.Loss // all that keeps a replica recovering or copying
 	absentSince [record.Partitions]time.Time      // since when a copy has waited for nothing but an unheard store
+	unsureSince [record.Partitions]time.Time      // likewise for a refill
 }
 
 // New returns a Standing that is yet to be loaded.

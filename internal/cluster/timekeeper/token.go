@@ -60,8 +60,9 @@ func (k *Keeper) Token() string {
 		return ""
 	}
 	body, purpose := tokenBody{era: floor.Era, tick: timeline.TickAtOrBefore(floor.Earliest)}, tokenPurpose
+	rehearses := k.c.Board.State().Rehearses() // its tokens must show the real network nothing
 	k.mu.Lock()
-	if k.backs(body.moment()) {
+	if k.backs(body.moment()) && !rehearses {
 		body.backer.Store = k.c.Identity.Node
 	}
 	k.mu.Unlock()
@@ -88,6 +89,13 @@ func (c *tokens) note(text string, body tokenBody) {
 		c.older, c.checked = c.checked, map[string]tokenBody{}
 	}
 	c.checked[text] = body
+}
+
+// ShowToken takes a token only as a witness of how far the network's disks had got.
+func (k *Keeper) ShowToken(s string) {
+	if body, err := k.checkToken(s); err == nil && body.backer.Store != "" {
+		k.witness(body.backer, body.moment())
+	}
 }
 
 // ReadToken returns a time that era in had reached when any store of this network

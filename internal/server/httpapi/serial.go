@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.org/entente/internal/format/apitypes"
+	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/service/enrolment"
 )
@@ -31,7 +32,21 @@ func tokenFor(ctx context.Context, s *Server, c trust.Claims, request string) (a
 func refuseOtherSites(ctx context.Context, s *Server, token string, c trust.Claims, access Access, leased bool) error {
 	err := s.roster.Vouch(ctx, c, token, leased, slices.Contains(access.Roles, trust.RoleSource))
 	if errors.Is(err, enrolment.ErrOtherSite) {
-		return problem(http.StatusUnauthorized, "Authorization: %v", err)
+		return errOtherSite
 	}
 	return err
+}
+
+var errOtherSite = problem(http.StatusUnauthorized, "Authorization: %v", enrolment.ErrOtherSite)
+
+// hearRefused looks at the time token of a batch whose sender got errOtherSite. A rollback may have taken the enrolment, and that token may show it.
+func hearRefused(s *Server, r *http.Request, source trust.Claims) {
+	body, release, err := readBody(r, intake.MaxBody, s.pools.bodies, source.Name)
+	defer release()
+	if err != nil {
+		return
+	}
+	if batch, err := openerOf(r)(body); err == nil {
+		s.Keeper.ShowToken(batch.TimeToken)
+	}
 }

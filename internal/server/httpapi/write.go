@@ -57,6 +57,9 @@ func (s *Server) time(ctx context.Context, in *struct{}) (apitypes.Time, error) 
 
 func (s *Server) write(w http.ResponseWriter, r *http.Request) error {
 	source, err := s.authorize(w, r, Writers)
+	if errors.Is(err, errOtherSite) {
+		hearRefused(s, r, source)
+	}
 	if err != nil {
 		return err
 	}
@@ -77,11 +80,7 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request) error {
 
 // take saves a batch that has wholly arrived, once there is room for the work. It also returns the batch's version.
 func (s *Server) take(r *http.Request, source trust.Claims, body []byte) (*intake.Receipt, byte, error) {
-	open := intake.ReadJSON
-	if strings.HasPrefix(r.Header.Get("Content-Type"), intake.CompactType) {
-		open = intake.ReadCompact
-	}
-	size := len(body)
+	open, size := openerOf(r), len(body)
 	leave, err := s.admitWrite(r.Context(), source.Name, body, open)
 	if err != nil {
 		return nil, 0, err
@@ -96,6 +95,13 @@ func (s *Server) take(r *http.Request, source trust.Claims, body []byte) (*intak
 	}
 	receipt, err := s.saveInParts(r.Context(), source, batch, size)
 	return receipt, batch.Version, err
+}
+
+func openerOf(r *http.Request) func([]byte) (*intake.Reader, error) {
+	if strings.HasPrefix(r.Header.Get("Content-Type"), intake.CompactType) {
+		return intake.ReadCompact
+	}
+	return intake.ReadJSON
 }
 
 func malformed(err error) error {

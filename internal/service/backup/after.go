@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"example.org/entente/internal/format/archive"
 	"example.org/entente/internal/format/inventory"
@@ -54,4 +55,17 @@ func (s *Service) readEnding(ctx context.Context, r io.Reader) (omission, error)
 		return refuse(err)
 	}
 	return omission{e.Inventory.Spans, in.Label.ID()}, nil
+}
+
+// unlessRolledBack fails if an earlier backup lists reports of home's own that the network's present inventory lacks.
+func (s *Service) unlessRolledBack(now *inventory.Inventory, earlier []frontier.Span) error {
+	held := inventory.Held{}
+	held.Add(now.Spans...)
+	lacking := slices.DeleteFunc(held.Lacks(earlier), func(span frontier.Span) bool { return span.Log.Origin != s.Identity.Network })
+	if len(lacking) == 0 {
+		return nil
+	}
+	s.Store.CheckListed(lacking)
+	return fmt.Errorf("%w: the earlier backup has %d records that the network lacks, so the network may have been rolled back; restore that file, and then take a full backup",
+		rpc.ErrRefused, frontier.Count(lacking))
 }

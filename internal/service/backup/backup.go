@@ -41,6 +41,7 @@ type Store interface {
 	Rationed(ctx context.Context, serve func() error) error
 
 	Expect(origin string, all, urgent int64)
+	CheckListed(spans []frontier.Span)
 	BeginRestore(ctx context.Context, past *metadata.State) error
 	Unvouched(b *block.Block) (lacking int64, is bool)
 	Admit(ctx context.Context, maker string, backup bool, blocks []block.Block) ([]answer.Loaded, error)

@@ -81,6 +81,11 @@ func (s *Service) writeArchive(ctx context.Context, w io.Writer, partner string,
 	if err != nil {
 		return err
 	}
+	if theirs.after != "" {
+		if err := s.unlessRolledBack(own, theirs.spans); err != nil {
+			return err
+		}
+	}
 	label, state := archive.Label{Network: s.Identity.Network, For: partner, After: theirs.after}, s.Board.State()
 	if partner == "" {
 		signed := slices.DeleteFunc(slices.Clone(state.Held()), func(h metadata.Held) bool { return h.Anchor != state.Anchor() })

@@ -11,14 +11,27 @@ import (
 
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/homeonly"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/store"
 )
 
 // CitedAtHome returns those of some citations that name a home-only report. A salted id does, though
 // its report may have been lost. Any other citation does not name the thing, so every partition is asked.
+// It fails if it finds no report of some name while the answer is unconfirmed.
 func (s *Service) CitedAtHome(ctx context.Context, cited []homeonly.Citation) (map[homeonly.Citation]bool, error) {
+	home, unconfirmed, err := s.findCited(ctx, cited)
+	if err == nil && unconfirmed && slices.ContainsFunc(cited, func(c homeonly.Citation) bool { return isName(c) && !home[c] }) {
+		return nil, errUnconfirmed
+	}
+	return home, err
+}
+
+// isName reports whether a citation is by source, boot and number. Only such a one can name a recent home-only report and not show it.
+func isName(c homeonly.Citation) bool { return c.ID == record.ID{} }
+
+func (s *Service) findCited(ctx context.Context, cited []homeonly.Citation) (_ map[homeonly.Citation]bool, unconfirmed bool, _ error) {
 	if len(cited) == 0 {
-		return nil, nil
+		return nil, false, nil
 	}
 	home, others := map[homeonly.Citation]bool{}, map[homeonly.Citation]bool{}
 	for _, c := range cited {
@@ -31,23 +44,23 @@ func (s *Service) CitedAtHome(ctx context.Context, cited []homeonly.Citation) (m
 	if len(home) > 0 && len(s.store.Board.State().Losses()) > 0 {
 		held, _, err := s.citedQuery().Ask(ctx, s.store, nil, false, citedRequest{Cited: slices.Collect(maps.Keys(home)), Held: true})
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		for _, c := range slices.Concat(held...) {
 			delete(home, c)
 		}
 	}
 	if len(others) == 0 {
-		return home, nil
+		return home, false, nil
 	}
-	found, _, err := s.citedQuery().Ask(ctx, s.store, nil, false, citedRequest{Cited: slices.Collect(maps.Keys(others)), Screen: true})
+	found, fresh, err := s.citedQuery().Ask(ctx, s.store, nil, false, citedRequest{Cited: slices.Collect(maps.Keys(others)), Screen: true})
 	if held := slices.Concat(found...); err == nil && len(held) > 0 {
-		found, _, err = s.citedQuery().Ask(ctx, s.store, nil, false, citedRequest{Cited: held})
+		found, fresh, err = s.citedQuery().Ask(ctx, s.store, nil, false, citedRequest{Cited: held})
 	}
 	for _, c := range slices.Concat(found...) {
 		home[c] = true
 	}
-	return home, err
+	return home, fresh.Unconfirmed, err
 }
 
 var errCitesUnchecked = fmt.Errorf("%w: the report speaks of another in its batch, which has to be sent again first", rpc.ErrUnavailable)
@@ -69,7 +82,7 @@ func (s *Service) followCitations(ctx context.Context, batch, unsaved rows, cita
 		cited = append(cited, c.cited...)
 	}
 	var lost map[*Row]bool
-	home, err := s.CitedAtHome(ctx, cited)
+	home, unconfirmed, err := s.findCited(ctx, cited)
 	if err == nil {
 		lost, err = s.mayRepeatALoss(ctx, citations)
 	}
@@ -94,11 +107,17 @@ func (s *Service) followCitations(ctx context.Context, batch, unsaved rows, cita
 			again = true
 		}
 		secret := slices.ContainsFunc(c.cited, func(name homeonly.Citation) bool { return home[name] || marked.Has(name) })
-		if c.Err != nil || !secret && !lost[c.Row] {
+		unsure := unconfirmed && !secret && !lost[c.Row] && slices.ContainsFunc(c.cited, isName)
+		if c.Err != nil || !secret && !lost[c.Row] && !unsure {
 			continue
 		}
 		if !thorough {
 			return true // it may be held as shareable already
+		}
+		if _, repeats := homeonly.OriginalOf(&c.Record); unsure && (!repeats || len(c.cited) > 1 || !s.warns(&c.Record)) {
+			putOff(unsaved, []citing{c}, errUnconfirmed)
+			again = true
+			continue
 		}
 		s.keep(c.Row)
 		again = true // its id has changed, and its thing's other rows may speak of it
@@ -140,6 +159,9 @@ func (s *Service) citedQuery() store.Query[citedRequest, []homeonly.Citation] {
 		Run: func(ctx context.Context, shards []store.Shard, req citedRequest) (found []homeonly.Citation, _ error) {
 			cited := req.Cited
 			for _, shard := range shards {
+				if req.Screen && store.MayBeUnconfirmed(s.store, shard.Partition) {
+					return cited, nil // only a barrier can tell
+				}
 				held, err := s.replica(ctx, shard)
 				if err != nil {
 					return nil, err

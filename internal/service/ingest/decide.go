@@ -35,6 +35,7 @@ type decision struct {
 	Form      record.Form         `cbor:",omitempty"` // in which an earlier release saved it
 	Unplaced  bool                `cbor:",omitempty"` // it is to lose its location, and be decided again
 	Overloads bool                `cbor:",omitempty"`
+	Unsure    bool                `cbor:",omitempty"` // see unsure.go; only a review sets it
 	Review    uint8               `cbor:",omitempty"` // see writes.Row; only a review sets it, and only if it is above 1
 }
 

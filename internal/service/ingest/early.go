@@ -199,7 +199,7 @@ func (l *lookout) findOriginals(ctx context.Context) error {
 			break
 		}
 	}
-	secret, err := l.CitedAtHome(ctx, cited)
+	secret, _, err := l.findCited(ctx, cited)
 	if err != nil {
 		return err
 	}

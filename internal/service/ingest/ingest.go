@@ -120,7 +120,9 @@ func (s *Service) save(ctx context.Context, reviewed rows, lastLook bool) (refer
 	for i, row := range kept {
 		if notes[i] = noteOfKeeping(&row.Record); row.Awaits {
 			notes[i].Attribute = awaitsOriginal
-			s.tellOfHeldRepeats(true)
+			if !awaitsMajority(&row.Record) {
+				s.tellOfHeldRepeats(true)
+			}
 		}
 	}
 	for i, err := range s.store.Save(ctx, notes) {

@@ -49,22 +49,29 @@ func (s *Service) orphanQuery() rowQuery[bool] {
 		if err != nil {
 			return nil, err
 		}
-		byThing, orphans := map[string][]int{}, map[int]bool{}
-		for i, row := range asked {
-			byThing[row.Thing] = append(byThing[row.Thing], i)
-		}
-		for name, some := range byThing {
-			histories, err := held.histories([]string{name})
-			if err != nil {
-				return nil, err
-			}
-			// A report that needs a check may yet be kept at home.
-			claims := slices.DeleteFunc(recordsOf(asked, some), func(r record.Record) bool { return homeonly.NeedsCheck(&r) })
-			thing := homeonly.NewThing(shard.Picture.Policy(), append(histories[name], claims...))
-			for _, i := range some {
-				orphans[i] = homeonly.Withdraws(&asked[i].Record) && !thing.TakesBackShareable(&asked[i].Record)
-			}
-		}
-		return orphans, nil
+		return held.orphans(asked)
 	})
+}
+
+func (r replica) orphans(asked []*writes.Row) (map[int]bool, error) {
+	byThing, orphans := map[string][]int{}, map[int]bool{}
+	for i, row := range asked {
+		byThing[row.Thing] = append(byThing[row.Thing], i)
+	}
+	for name, some := range byThing {
+		if !slices.ContainsFunc(some, func(i int) bool { return homeonly.Withdraws(&asked[i].Record) }) {
+			continue
+		}
+		histories, err := r.histories([]string{name})
+		if err != nil {
+			return nil, err
+		}
+		// A report that needs a check may yet be kept at home.
+		claims := slices.DeleteFunc(recordsOf(asked, some), func(r record.Record) bool { return homeonly.NeedsCheck(&r) })
+		thing := homeonly.NewThing(r.shard.Picture.Policy(), append(histories[name], claims...))
+		for _, i := range some {
+			orphans[i] = homeonly.Withdraws(&asked[i].Record) && !thing.TakesBackShareable(&asked[i].Record)
+		}
+	}
+	return orphans, nil
 }

@@ -83,6 +83,10 @@ func (s *Service) sendOwed(ctx context.Context, things []string) (linked []strin
 			owed, err = append(owed, copies...), cmp.Or(err, why)
 		}
 	}
+	// A restore may yet bring a home-only telling of the same bulletin.
+	owed = slices.DeleteFunc(owed, func(r record.Record) bool {
+		return awaitsMajority(&r) && s.store.Lost(record.PartitionOf(r.Thing)) != nil
+	})
 	slices.Sort(linked)
 	return slices.Compact(linked), cmp.Or(err, cmp.Or(s.store.Save(ctx, record.Distinct(owed))...))
 }
@@ -148,7 +152,8 @@ func owedOn(shard store.Shard, thing, network string) (a account, _ error) {
 		history = madeBy(network, history)
 	}
 	policy, awaits := shard.Picture.Policy(), func(r *record.Record) bool { return kept[r.ID().String()] }
-	released, waiting := homeonly.Awaited(policy, history, awaits)
+	released, waiting := homeonly.Awaited(policy, history, func(r *record.Record) bool { return awaits(r) && !awaitsMajority(r) })
+	released = append(released, releasedTellings(shard, history, kept)...)
 	// A held withdrawal is released whole, and needs no bare twin.
 	owed := homeonly.NewThing(policy, history).Owed(func(r *record.Record) bool { return kept.has(r) && (!awaits(r) || !homeonly.Withdraws(r)) })
 	a.owed, a.waiting = append(owed, released...), waiting

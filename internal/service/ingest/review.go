@@ -26,13 +26,16 @@ func (s *Service) review(ctx context.Context, batch, some rows) {
 		decided, unanswered, why := s.reviewQuery().ask(ctx, s.store, asked, thorough)
 		unanswered.where(func(row *Row) bool { return checksOf(&row.Row, policy) != 0 }).fail(why)
 		var citations []citing
+		var unsure rows
 		unplaced := false
 		for _, row := range asked {
 			if d := decided[row]; d != nil {
 				if s.carryOut(d, row); d.Cites != nil {
 					citations, row.unseen = append(citations, citing{row, d.Cites}), d.Cites
 				}
-				unplaced = unplaced || d.Unplaced
+				if unplaced = unplaced || d.Unplaced; d.Unsure {
+					unsure = append(unsure, row)
+				}
 			}
 			// What was lost may have been home-only. It may have been a plain report's first copy too, but no loss stops those.
 			if row.Err == nil && needsCheck(row) {
@@ -40,6 +43,9 @@ func (s *Service) review(ctx context.Context, batch, some rows) {
 			}
 		}
 		again := s.followCitations(ctx, batch, some, citations, thorough)
+		if !again && !unplaced {
+			s.holdUnsure(some, unsure)
+		}
 		if s.findFirstCopies(ctx, asked.where(func(row *Row) bool { return row.Awaits })); !again && !unplaced {
 			return
 		}
@@ -87,6 +93,9 @@ func (s *Service) reviewQuery() rowQuery[*decision] {
 			reviews[i] = reviewOf(&row.Record, held.homeOnly)
 		}
 		all, err := decide(held, rows, shard.Picture.Policy(), thorough)
+		if err == nil && shard.Picture.Unconfirmed() {
+			err = all.unsure(held, rows)
+		}
 		for i, review := range reviews {
 			if review > 1 {
 				all.of(i).Review = review

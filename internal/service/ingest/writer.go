@@ -41,7 +41,7 @@ func (c checker) Before(ctx context.Context, at writer.Holding, rows []*writes.R
 	for i, row := range rows {
 		switch d := decided[i]; {
 		case err != nil && !row.Flags.Has(writes.CheckHomeOnly|writes.CheckAll):
-		case err != nil, d != nil && !d.onlyRestamps(), homeonly.NeedsCheck(&row.Record) && c.store.Lost(at.Partition) != nil:
+		case err != nil, d != nil && !d.onlyRestamps(), homeonly.NeedsCheck(&row.Record) && c.mayLack(at.Partition):
 			found.Referred = append(found.Referred, row)
 		case d != nil:
 			found.Restamp(row, *d.Stamp)

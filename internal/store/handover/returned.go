@@ -13,7 +13,7 @@ import (
 func (g *Giver) allay(l peers.Layout) error {
 	var ends []metadata.Document
 	for _, loss := range g.Board.State().Suspicions() {
-		if loss.Suspicion.Absent == g.Peers.Self {
+		if g.Standing.CanAllay(loss.Suspicion) {
 			ends = append(ends, loss.Allay(g.Identity))
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"example.org/entente/internal/cluster/metadata"
 )
 
-// giveUpDestroyed does what an operator must once a loss is suspected for want of a store that was destroyed before it was drained.
+// giveUpDestroyed does what an operator must once a loss is suspected for want of a store that was destroyed before it was drained, or has lost its disk.
 // It leaves alone a suspicion that a store has yet to end, or should have ended by handing over.
 func (n *network) giveUpDestroyed() error {
 	running := n.allStores()[0].running()
@@ -17,7 +17,7 @@ func (n *network) giveUpDestroyed() error {
 	canEnd := func(l metadata.Loss) bool {
 		n.w.mu.Lock()
 		defer n.w.mu.Unlock()
-		return !l.OfAbsentStore() || !slices.Contains(n.dead, l.Suspicion.Absent)
+		return !l.OfAbsentStore() || !l.Suspicion.Emptied && !slices.Contains(n.dead, l.Suspicion.Absent)
 	}
 	if len(suspected) == 0 || slices.ContainsFunc(suspected, canEnd) {
 		return nil

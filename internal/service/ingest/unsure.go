@@ -1,0 +1,66 @@
+package ingest
+
+import (
+	"fmt"
+	"slices"
+
+	"example.org/entente/internal/cluster/writes"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/homeonly"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/store"
+)
+
+// While a majority is unconfirmed, a store that is away may alone hold a home-only report. So a look that finds none has failed.
+// A warning that repeats a report or tells a bulletin is held at home, as in lost.go. Any other row is to be sent again.
+
+var errUnconfirmed = fmt.Errorf("%w: the report may speak of a home-only one that cannot be found, since %s", rpc.ErrUnavailable, answer.UnconfirmedNote)
+
+// mayLack reports whether a writer of a partition cannot tell by itself that it has no home-only report.
+func (s *Service) mayLack(p record.Partition) bool {
+	return s.store.Lost(p) != nil || store.MayBeUnconfirmed(s.store, p)
+}
+
+// unsure marks the tellings, and the withdrawals that take back nothing shareable. For what a row cites, see followCitations.
+func (all *decisions) unsure(held replica, rows []*writes.Row) error {
+	orphans, err := held.orphans(rows)
+	for i, row := range rows {
+		if !row.HomeOnly && !row.Flags.Has(writes.Vouched) && (orphans[i] || homeonly.Retells(&row.Record)) {
+			all.of(i).Unsure = true
+		}
+	}
+	return err
+}
+
+// holdUnsure holds or fails those of some rows that are still shareable.
+func (s *Service) holdUnsure(unsaved, unsure rows) {
+	for _, row := range unsure {
+		switch {
+		case row.Err != nil || row.HomeOnly:
+		case awaitsMajority(&row.Record) && s.warns(&row.Record):
+			s.keep(row)
+			row.Awaits = true
+		default:
+			putOff(unsaved, []citing{{Row: row}}, errUnconfirmed)
+		}
+	}
+}
+
+// awaitsMajority reports whether a report, if it is held, is a telling that waits only for its partition to be confirmed.
+func awaitsMajority(r *record.Record) bool {
+	return r.Extra != nil && r.Extra.Bulletin != "" && r.Extra.Repeats == "" && !homeonly.Withdraws(r)
+}
+
+// releasedTellings returns a shareable twin of each held telling that a confirmed replica would now let cross.
+func releasedTellings(shard store.Shard, history []record.Record, awaits keptIDs) (twins []record.Record) {
+	isHeld := func(r record.Record) bool { return r.HomeOnly && awaitsMajority(&r) && awaits[r.ID().String()] }
+	if shard.Picture.Unconfirmed() || !slices.ContainsFunc(history, isHeld) {
+		return nil
+	}
+	for _, h := range heldBackOf(shard, history, awaits, isHeld) {
+		one, _ := h.Record.Unpack() // it has just been packed
+		twins = append(twins, one[0].Shareable())
+	}
+	return twins
+}

@@ -1,0 +1,13 @@
+# A secret crossed beside an old disk
+
+**Found by** a model acting as a tester, on the real program.
+
+**How it showed.** A home-only report was only on an absent store, and answers said `unconfirmed`. Its repeat reached the partner.
+
+**Cause.** A write's looks asked only about declared losses.
+
+**Fix.** A writer refers a row that speaks of another while any replica is unconfirmed, or a loss is suspected. If the review is unconfirmed and finds nothing, a warning that repeats a report or tells a bulletin is held at home, and any other row is told to retry. A held telling is released once its partition is confirmed, and a held repeat once its original has come.
+
+**Test.** `TestNothingGivesAwayASecretThatOnlyAnAbsentStoreHolds`.
+
+**Cost.** Such rows wait, or stay at home, for as long as answers are unconfirmed. A held repeat whose original never comes needs an officer.
