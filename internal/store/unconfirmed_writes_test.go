@@ -50,12 +50,14 @@ func TestNothingGivesAwayASecretThatOnlyAnAbsentStoreHolds(t *testing.T) {
 				absent.stop()
 				n.restart(old, backTo(image))
 				n.restart(behind, asItIs)
-				for _, o := range later {
-					if r := send(o.token, o.Observation); r.Saved() != o.warns || r.Retry == o.warns {
-						w.Errorf("the report on %s gets %+v", o.Thing, r)
+				for _, lasted := range []bool{false, true} {
+					for _, o := range later {
+						if r, held := send(o.token, o.Observation), lasted && o.warns; r.Saved() != held || r.Retry == held {
+							w.Errorf("the report on %s gets %+v", o.Thing, r)
+						}
 					}
+					time.Sleep(70 * time.Second)
 				}
-				time.Sleep(time.Minute)
 				n.restart(absent, asItIs)
 				time.Sleep(5 * time.Second)
 				for _, o := range later {

@@ -6,7 +6,7 @@
 
 **Cause.** A write's looks asked only about declared losses.
 
-**Fix.** A writer refers a row that speaks of another while any replica is unconfirmed, or a loss is suspected. If the review is unconfirmed and finds nothing, a warning that repeats a report or tells a bulletin is held at home, and any other row is told to retry. A held telling is released once its partition is confirmed, and a held repeat once its original has come.
+**Fix.** A writer refers a row that speaks of another while any replica is unconfirmed, or a loss is suspected. If the review is unconfirmed and finds nothing, the row is told to retry. After a minute of that, a warning that repeats a report or tells a bulletin is held at home instead. Holding at once was built first, but gave reports twins at every restart. A held telling is released once its partition is confirmed, and a held repeat once its original has come.
 
 **Test.** `TestNothingGivesAwayASecretThatOnlyAnAbsentStoreHolds`.
 

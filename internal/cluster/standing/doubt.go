@@ -11,6 +11,7 @@ import (
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/quorum"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/alarm"
@@ -32,10 +33,13 @@ func (st *Standing) NoteRefusal(err error) {
 
 // Refilled reports whether the disk has been whole at some time since it was last put in doubt.
 func (st *Standing) Refilled() bool {
-	l := st.layout()
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	st.dirty = st.replicas.NoteRefill(l.ID()) || st.dirty
+	var under placement.ID
+	if st.replicas.Durable().Emptied {
+		under = st.layout().ID()
+	}
+	st.dirty = st.replicas.NoteRefill(under) || st.dirty
 	return st.replicas.Durable().Refilled
 }
 

@@ -114,7 +114,7 @@ func (s *Service) followCitations(ctx context.Context, batch, unsaved rows, cita
 		if !thorough {
 			return true // it may be held as shareable already
 		}
-		if _, repeats := homeonly.OriginalOf(&c.Record); unsure && (!repeats || len(c.cited) > 1 || !s.warns(&c.Record)) {
+		if _, repeats := homeonly.OriginalOf(&c.Record); unsure && (!repeats || len(c.cited) > 1 || !s.mayHold(c.Row)) {
 			putOff(unsaved, []citing{c}, errUnconfirmed)
 			again = true
 			continue

@@ -36,6 +36,7 @@ type decision struct {
 	Unplaced  bool                `cbor:",omitempty"` // it is to lose its location, and be decided again
 	Overloads bool                `cbor:",omitempty"`
 	Unsure    bool                `cbor:",omitempty"` // see unsure.go; only a review sets it
+	MayHold   bool                `cbor:",omitempty"` // and that has lasted
 	Review    uint8               `cbor:",omitempty"` // see writes.Row; only a review sets it, and only if it is above 1
 }
 

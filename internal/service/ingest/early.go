@@ -135,6 +135,7 @@ func (s *Service) WatchExposures(ctx context.Context) {
 	var raised map[string]bool
 	for rest := every; host.Sleep(ctx, rest); {
 		began := time.Now()
+		s.watchUnsure()
 		// What fails is left for the next round.
 		for _, step := range []func(context.Context) error{l.read, l.findOriginals, l.recallOpen} {
 			limited, cancel := context.WithTimeout(ctx, 2*every)

@@ -25,6 +25,8 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -45,6 +47,8 @@ type Service struct {
 	highestSeqs [record.Partitions]cursor // see writer.Holding.RaiseRecent
 	grace       fairshare.Grace
 	headrooms   headrooms
+	unsureSince time.Time // only watchUnsure uses it
+	longUnsure  atomic.Bool
 }
 
 // New returns a Service. Every store of the network must have had its own Service's Register called.

@@ -72,7 +72,7 @@ func (s *Service) carryOut(d *decision, row *Row) {
 	if d.Stamp != nil {
 		row.Stamp = *d.Stamp
 	}
-	row.Record, row.Review = *row.In(d.Form), d.Review
+	row.Record, row.Review, row.longUnsure = *row.In(d.Form), d.Review, d.MayHold
 	if d.Overloads {
 		s.refuse(row)
 	}
@@ -94,7 +94,7 @@ func (s *Service) reviewQuery() rowQuery[*decision] {
 		}
 		all, err := decide(held, rows, shard.Picture.Policy(), thorough)
 		if err == nil && shard.Picture.Unconfirmed() {
-			err = all.unsure(held, rows)
+			err = all.unsure(held, rows, s.longUnsure.Load())
 		}
 		for i, review := range reviews {
 			if review > 1 {

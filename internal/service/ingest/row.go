@@ -24,8 +24,9 @@ type Row struct {
 	Unplaced bool // its location has been taken off
 	Exposed  bool // it is home-only, and other networks get what it says all the same
 
-	graced bool                // it is a warning, and may overload its thing
-	unseen []homeonly.Citation // what it speaks of, and its review did not find as shareable
+	longUnsure bool                // its partition has been unconfirmed for long; see unsure.go
+	graced     bool                // it is a warning, and may overload its thing
+	unseen     []homeonly.Citation // what it speaks of, and its review did not find as shareable
 }
 
 // rows are some of a batch's, in its order.

@@ -3,6 +3,7 @@ package ingest
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/format/answer"
@@ -13,7 +14,21 @@ import (
 )
 
 // While a majority is unconfirmed, a store that is away may alone hold a home-only report. So a look that finds none has failed.
-// A warning that repeats a report or tells a bulletin is held at home, as in lost.go. Any other row is to be sent again.
+// The row is then to be sent again. Once that has lasted, a warning that repeats a report or tells a bulletin is held at home, as in lost.go.
+
+// unsureFor is longer than the stores take to confirm each other after a restart, in which no report should be given a twin.
+const unsureFor = time.Minute
+
+// watchUnsure follows for how long some of this store's partitions may have been unconfirmed. One loop calls it every few seconds.
+func (s *Service) watchUnsure() {
+	unsure := slices.ContainsFunc(record.AllPartitions(), func(p record.Partition) bool {
+		return store.Holds(s.store, p) && store.MayBeUnconfirmed(s.store, p)
+	})
+	if !unsure || s.unsureSince.IsZero() {
+		s.unsureSince = time.Now()
+	}
+	s.longUnsure.Store(time.Since(s.unsureSince) >= unsureFor)
+}
 
 var errUnconfirmed = fmt.Errorf("%w: the report may speak of a home-only one that cannot be found, since %s", rpc.ErrUnavailable, answer.UnconfirmedNote)
 
@@ -23,11 +38,14 @@ func (s *Service) mayLack(p record.Partition) bool {
 }
 
 // unsure marks the tellings, and the withdrawals that take back nothing shareable. For what a row cites, see followCitations.
-func (all *decisions) unsure(held replica, rows []*writes.Row) error {
+func (all *decisions) unsure(held replica, rows []*writes.Row, lasting bool) error {
 	orphans, err := held.orphans(rows)
 	for i, row := range rows {
 		if !row.HomeOnly && !row.Flags.Has(writes.Vouched) && (orphans[i] || homeonly.Retells(&row.Record)) {
 			all.of(i).Unsure = true
+		}
+		if lasting && homeonly.NeedsCheck(&row.Record) {
+			all.of(i).MayHold = true
 		}
 	}
 	return err
@@ -38,7 +56,7 @@ func (s *Service) holdUnsure(unsaved, unsure rows) {
 	for _, row := range unsure {
 		switch {
 		case row.Err != nil || row.HomeOnly:
-		case awaitsMajority(&row.Record) && s.warns(&row.Record):
+		case awaitsMajority(&row.Record) && s.mayHold(row):
 			s.keep(row)
 			row.Awaits = true
 		default:
@@ -46,6 +64,8 @@ func (s *Service) holdUnsure(unsaved, unsure rows) {
 		}
 	}
 }
+
+func (s *Service) mayHold(row *Row) bool { return row.longUnsure && s.warns(&row.Record) }
 
 // awaitsMajority reports whether a report, if it is held, is a telling that waits only for its partition to be confirmed.
 func awaitsMajority(r *record.Record) bool {

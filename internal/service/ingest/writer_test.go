@@ -44,6 +44,7 @@ func TestWritersDecideOrdinaryReportsByThemselves(t *testing.T) {
 			originals, batch = append(originals, original, secret), append(batch, again(original, 9), n.timed("crew", thing, "open"), n.repeat(original, thing), telling)
 		}
 		n.save(originals...)
+		time.Sleep(2 * time.Second) // in which each store hears that the others are confirmed
 		rows := rowsOf(batch...)
 		if referred := n.at(3).Submit(n.Context(), rows); referred > 0 {
 			t.Errorf("%d rows were referred", referred)

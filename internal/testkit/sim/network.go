@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.org/entente/client"
@@ -44,6 +45,7 @@ type network struct {
 	settledDocuments []metadata.Document   // as of the last map that settled
 	reserved         bool                  // by a fault that must have the network to itself
 	troubled         map[*machine]*trouble // for judging whether a majority was well
+	keptWaiting      atomic.Bool           // a write has been refused because answers are unconfirmed
 	absences         []*absence            // for judging whether an answer may be unconfirmed
 }
 
@@ -161,6 +163,7 @@ func (w *world) linkBytes() (total int64) {
 // boot starts every machine, and waits for the stores.
 func (w *world) boot() {
 	w.work.Go(w.followEras)
+	w.work.Go(w.vouchForDisks)
 	for _, n := range w.networks {
 		for _, m := range n.machines() {
 			m.documents = n.operator.State.Documents()

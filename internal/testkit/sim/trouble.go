@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
+
+	"example.org/entente/internal/format/answer"
 )
 
 // recovery is how long after its fault heals a store may still be of no use.
@@ -53,7 +57,10 @@ func (n *network) refused(began time.Time, what string, err error) {
 	}
 	n.w.mu.Unlock()
 	n.w.history.count(func(t *tally) { t.Refusals++ })
-	if len(ill) <= 1 {
+	// A report that may speak of a home-only one waits for as long as answers may be unconfirmed.
+	if strings.Contains(fmt.Sprint(err), answer.UnconfirmedNote) && n.mayBeUnconfirmed(n.w.now()) {
+		n.keptWaiting.Store(true)
+	} else if len(ill) <= 1 {
 		n.w.history.broke("P5", "%s refused %s after %s, with trouble only at %v: %v", n.name, what, time.Since(began), ill, err)
 	}
 }
