@@ -153,6 +153,9 @@ func (a Archives) loadQuery() Query[loadRequest, answer.Loaded] {
 	s := a.store
 	return Query[loadRequest, answer.Loaded]{"load", func(_ context.Context, _ []Shard, req loadRequest) (out answer.Loaded, _ error) {
 		blocks := slices.DeleteFunc(slices.Clone(req.Blocks), func(b block.Block) bool {
+			if req.Maker != s.home && s.Puller.GoesWithout(req.Maker, b.Span.Log) {
+				return true
+			}
 			why := a.unlessCarriable(req.Maker, b)
 			// A third network's records wait, as on a link, and hold up nothing of the maker's.
 			if why != nil && b.Span.Log.Origin == req.Maker {
@@ -207,11 +210,15 @@ func (a Archives) tallyQuery() Query[tallyRequest, int] {
 		origin, at := v.Subject.Network, v.Head.Point()
 		at.Carried = req.Carried
 		losses, groups := s.standing.LossCounts(), inventory.ByPartition(v.For(s.Board.State().Sharing(), s.home))
+		state := s.Board.State()
+		unowed := func(span frontier.Span) bool {
+			return span.Log.Origin != origin || state.Sharing().Declines(s.home, span.Log) && !state.HasLeft(origin)
+		}
 		for _, shard := range shards {
 			p := shard.Partition
 			spans := s.ledger.Lacks(groups[p]...)
 			if origin != s.home {
-				if spans = slices.DeleteFunc(spans, func(span frontier.Span) bool { return span.Log.Origin != origin }); len(spans) == 0 && !req.Damaged && !s.sites.HoldsCarriedPoint(origin) {
+				if spans = slices.DeleteFunc(spans, unowed); len(spans) == 0 && !req.Damaged && !s.sites.HoldsCarriedPoint(origin) {
 					s.standing.Advance(origin, p, losses[p], at, false)
 				}
 			}

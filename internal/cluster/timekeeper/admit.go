@@ -43,11 +43,20 @@ type claim struct {
 // be asked, or evades, a ceiling is recorded instead. So an origin stalls its own
 // import only by filling its account.
 func (k *Keeper) Admit(ctx context.Context, b *block.Block, newest map[record.Era]int32) error {
+	return k.admit(ctx, b, newest, 0)
+}
+
+// AdmitPastAccount is Admit for a block that has been allowed past its origin's full account. It may use as many eras again as the default limit has.
+func (k *Keeper) AdmitPastAccount(ctx context.Context, b *block.Block, newest map[record.Era]int32) error {
+	return k.admit(ctx, b, newest, quota.Amount{}.MostEras())
+}
+
+func (k *Keeper) admit(ctx context.Context, b *block.Block, newest map[record.Era]int32, spareEras int64) error {
 	origin := b.Span.Log.Origin
 	if origin == k.c.Identity.Network {
 		return nil
 	}
-	if err := k.noteClaims(origin, newest); err != nil {
+	if err := k.noteClaims(origin, newest, spareEras); err != nil {
 		return err
 	}
 	for era, tick := range newest {
@@ -63,7 +72,7 @@ func (k *Keeper) Admit(ctx context.Context, b *block.Block, newest map[record.Er
 }
 
 // noteClaims keeps the claims for auditClaims.
-func (k *Keeper) noteClaims(origin string, newest map[record.Era]int32) error {
+func (k *Keeper) noteClaims(origin string, newest map[record.Era]int32, spareEras int64) error {
 	limit := k.c.Board.State().Limits(origin).MostEras()
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -74,7 +83,7 @@ func (k *Keeper) noteClaims(origin string, newest map[record.Era]int32) error {
 	}
 	for era, tick := range newest {
 		last, ok := held[era]
-		if !ok && renewed.Used(int64(len(held))) >= limit {
+		if !ok && renewed.Used(int64(len(held))) >= limit+spareEras {
 			return fmt.Errorf("%w: %s has stamps of more than %d new eras", quota.ErrFull, origin, limit)
 		}
 		if !ok || tick > last {

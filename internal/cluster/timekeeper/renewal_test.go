@@ -14,7 +14,7 @@ func TestAFloodOfErasGetsOnlyWhatTimeRenews(t *testing.T) {
 		next := record.Era(1)
 		flood := func(want int64, when string) {
 			var admitted int64
-			for ; !errors.Is(ours.keeper.noteClaims(theirs.name, map[record.Era]int32{next: 0}), quota.ErrFull); next++ {
+			for ; !errors.Is(ours.keeper.noteClaims(theirs.name, map[record.Era]int32{next: 0}, 0), quota.ErrFull); next++ {
 				admitted++
 			}
 			if admitted < want-1 || admitted > want+1 { // the store's clock drifts
