@@ -79,7 +79,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	chain, gap := chainOf(c.File)
 	if len(chain) > 1 {
 		// The last file's documents say which stores the network had by then. What is wrong with it is said when it is read whole.
-		loaded, _ := c.loadFile(ctx, c.File, restoreOpening)
+		loaded, _ := c.loadFile(ctx, c.File, onlyOpening((*client.Client).RestoreBase))
 		all.Documents = loaded.Documents
 	}
 	for i, file := range chain {
@@ -105,12 +105,15 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	return err
 }
 
-func restoreOpening(api *client.Client, ctx context.Context, r io.Reader) (client.Loaded, error) {
-	opening, err := archive.Opening(r)
-	if err != nil {
-		return client.Loaded{}, err
+// onlyOpening returns a loader that sends only a file's archive.Opening.
+func onlyOpening(load loader) loader {
+	return func(api *client.Client, ctx context.Context, r io.Reader) (client.Loaded, error) {
+		opening, err := archive.Opening(r)
+		if err != nil {
+			return client.Loaded{}, err
+		}
+		return load(api, ctx, bytes.NewReader(opening))
 	}
-	return api.RestoreBase(ctx, bytes.NewReader(opening))
 }
 
 // isOutOfReach reports whether no store would take a call, whatever it carried.

@@ -180,11 +180,16 @@ func TestOnlyALostMajorityIsALoss(t *testing.T) {
 		reader, err := a.api().Enrol(w.Context(), client.Enrolment{Name: "desk", Role: trust.RoleReader})
 		w.must(err)
 		time.Sleep(3 * time.Second)
+		a.restart(a.stores[0], emptied)
+		if s := a.status(); s.Loss != nil || s.Unconfirmed || a.api().AcceptLoss(w.Context()) == nil {
+			w.Errorf("one empty disk is taken for %+v", s.Loss)
+		}
+		// If the others have restarted too, one of them may be on an old disk.
 		images := a.snapshot()
 		images[0] = nil
 		a.rollBack(images)
-		if s := a.status(); s.Loss != nil || a.api().AcceptLoss(w.Context()) == nil {
-			w.Errorf("one empty disk is taken for %+v", s.Loss)
+		if s := a.status(); s.Loss != nil || !s.Unconfirmed {
+			w.Errorf("one empty disk beside restarted ones gives %+v", s.Freshness)
 		}
 
 		images = a.snapshot()

@@ -51,7 +51,9 @@ func TestNoFrozenMinorityBendsAStamp(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				if members := stores[0].keeper.Stats().Members; seed%12 < 6 {
 					r.Shuffle(len(stores), func(i, j int) { stores[i], stores[j] = stores[j], stores[i] })
-					slices.SortStableFunc(stores, func(a, b *store) int { return int(min(setOf(members, b.node), 1)) - int(min(setOf(members, a.node), 1)) })
+					slices.SortStableFunc(stores, func(a, b *store) int {
+						return int(min(setOf(members, b.node), 1)) - int(min(setOf(members, a.node), 1))
+					})
 				} else {
 					slices.Reverse(stores) // neighbours
 				}

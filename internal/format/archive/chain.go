@@ -46,14 +46,12 @@ func Opening(r io.Reader) ([]byte, error) {
 		return nil, err
 	}
 	var frames []Frame
-	for {
-		f, err := a.NextFrame()
-		if errors.Is(err, io.EOF) && len(frames) > 0 {
-			frames = frames[:len(frames)-1]
-		}
-		if err != nil || f.IsBlock() {
-			return Part(a.Label, frames), nil
-		}
+	f, end := a.NextFrame()
+	for ; end == nil && !f.IsBlock(); f, end = a.NextFrame() {
 		frames = append(frames, f)
 	}
+	if errors.Is(end, io.EOF) && len(frames) > 0 {
+		frames = frames[:len(frames)-1]
+	}
+	return Part(a.Label, frames), nil
 }

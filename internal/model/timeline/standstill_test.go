@@ -11,7 +11,9 @@ import (
 // A network stands still once, and may then begin a new era, before or after it has stated the loss.
 // A report is seen at any moment, and told in any way once the loss has been stated. Its stamp must hold what the era then read.
 func TestAStampHoldsTheTrueTimeAcrossAStandstill(t *testing.T) {
-	date := func(truth int64) time.Time { return record.Era(1).Label(time.Duration(truth)*time.Millisecond + time.Millisecond) }
+	date := func(truth int64) time.Time {
+		return record.Era(1).Label(time.Duration(truth)*time.Millisecond + time.Millisecond)
+	}
 	for seed := range uint64(5000) {
 		r := rand.New(rand.NewPCG(seed, 2))
 		span := func() int64 { return 1000 + r.Int64N([]int64{300_000, 3 * hour, 40 * hour}[r.IntN(3)]) }
