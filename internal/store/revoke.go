@@ -7,14 +7,16 @@ import (
 
 // Revoke ends a name's tokens, and if it is a source's takes the weight from its
 // reports. Partners are told the name only if disclose is set or a report of it may
-// cross; should one come to light later, any store that holds it tells them then.
+// cross or have crossed; should one come to light later, any store that holds it tells them then.
 // With charter.ErrBudget the tokens have ended, and the weight goes once there is room.
 func (s *Store) Revoke(ctx context.Context, name string, source, disclose bool) error {
 	// It is published again even if it is held, as it may have reached only a minority.
 	if err := s.Board.Publish(ctx, s.Board.State().HomeRevocation(s.Identity, name, source)); err != nil {
 		return err
 	}
-	disclose = disclose || source && s.anyShares(ctx, name)
+	// Only partners may have a report that a loss has taken.
+	mayHaveLost := len(s.Board.State().Losses())+len(s.Board.State().Suspicions()) > 0
+	disclose = disclose || source && (mayHaveLost || s.anyShares(ctx, name))
 	state := s.Board.State()
 	docs := state.Disclosure(s.Identity, name, disclose)
 	for _, doc := range docs {

@@ -28,6 +28,8 @@ var alarmSecretExposed = alarm.Declare("secret_exposed", alarm.Page)
 
 const (
 	earlyPrefix, earlyFormat = store.PrivatePrefix + "early/", "early 2"
+	// kindOnlyFormat has a kind in place of the thing, so its report cannot be found. Stores no longer write it.
+	kindOnlyFormat = "early 1"
 
 	// earlyMargin is by how much a partner's import point must pass a note, for the partner to be taken to have its report. Their clocks may differ.
 	earlyMargin = time.Hour
@@ -43,6 +45,8 @@ type earlyNote struct {
 	Source, Boot string
 	Seq          uint64
 	Minute       int64 // since 1970
+
+	kindOnly bool
 }
 
 func newEarlyNote(thing string, original homeonly.Citation) earlyNote {
@@ -69,9 +73,13 @@ func (n earlyNote) record(by *record.Teller) record.Record {
 func earlyNotesIn(run []record.Record) (notes []earlyNote) {
 	for _, r := range run {
 		var note earlyNote
-		if strings.HasPrefix(r.Thing, earlyPrefix) && r.Attribute == earlyFormat && wire.Unmarshal([]byte(r.Value.Text), &note) == nil {
-			notes = append(notes, note)
+		if !strings.HasPrefix(r.Thing, earlyPrefix) || r.Attribute != earlyFormat && r.Attribute != kindOnlyFormat || wire.Unmarshal([]byte(r.Value.Text), &note) != nil {
+			continue
 		}
+		if r.Attribute == kindOnlyFormat {
+			note.Thing, note.kindOnly = note.Thing+"/", true
+		}
+		notes = append(notes, note)
 	}
 	return notes
 }
@@ -214,7 +222,7 @@ func (l *lookout) findOriginals(ctx context.Context) error {
 			delete(l.waiting, note)
 		}
 		if _, known := l.open[note]; !known && secret[note.original()] {
-			l.open[note] = false
+			l.open[note] = note.kindOnly
 		}
 	}
 	return nil
@@ -232,7 +240,7 @@ func (l *lookout) recallOpen(ctx context.Context) error {
 	outcomes, err := l.recall(ctx, notes)
 	for _, note := range notes {
 		if found, known := outcomes[note.Thing]; known {
-			l.open[note] = found.Exposed
+			l.open[note] = found.Exposed || note.kindOnly
 			if _, some := l.lackingIn(record.PartitionOf(notebookOf(note.original())))(note); !some && !found.Pending {
 				delete(l.open, note)
 			}

@@ -113,6 +113,9 @@ type Thrift struct {
 	Growth float64 // the result is at least this many times its largest piece
 	Pieces int     // and replaces at least this many
 	Drafts bool    // a draft is packed even by itself
+
+	// A join with a piece that has no positions has none. A record of home's is then taken to have crossed, and cannot be recalled.
+	keepsPositions bool
 }
 
 // Joins returns spans that are worth holding as one block, at most one a log.
@@ -124,6 +127,7 @@ func (l *Ledger) Joins(home, imported Thrift) (spans []frontier.Span) {
 			thrift := imported
 			if log.Log.Origin == l.Home {
 				thrift = home
+				thrift.keepsPositions = true
 			}
 			if r, ok := thrift.choose(log.pieces); ok {
 				spans = append(spans, frontier.Span{Log: log.Log, Range: r})
@@ -141,7 +145,7 @@ func (t Thrift) choose(pieces []*piece) (frontier.Range, bool) {
 		r, largest, plain, growth := pieces[i].span.Range, pieces[i].span.Len(), pieces[i].plain, t.Growth
 		n := 1
 		for _, next := range pieces[i+1:] {
-			if next.span.Range.From != r.To || pieces[i+n-1].fences != 0 {
+			if next.span.Range.From != r.To || pieces[i+n-1].fences != 0 || t.keepsPositions && next.cuttable != pieces[i].cuttable {
 				break
 			}
 			if !fits(r.Len()+next.span.Len(), plain+next.plain) {
@@ -186,7 +190,8 @@ func (l *Ledger) Join(s frontier.Span, seal *block.Seal) error {
 		}
 		sets, next, treaty = append(sets, set), p.To, cmp.Or(treaty, b.Treaty)
 	}
-	if next != s.Range.To {
+	mixed := seal == nil && slices.ContainsFunc(sets, func(s block.Set) bool { return (s.Positions == nil) != (sets[0].Positions == nil) })
+	if next != s.Range.To || mixed {
 		return nil // the pieces have changed since Joins
 	}
 	set := block.JoinIn(scratch.Take, sets)
