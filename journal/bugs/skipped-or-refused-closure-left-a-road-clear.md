@@ -6,8 +6,8 @@
 
 **Cause.** A wrong row only held back what its thing's other rows would lift, and a poll with skipped rows had no problem.
 
-**Fix.** A wrong row's warning, or its unreadable cell, is a doubt, and the poll is the feed's trouble. A refused poll's warnings are doubts too. To report them would have let the same list pass the guard at its next poll.
+**Fix.** A wrong row's warning, or its unreadable cell, is a doubt, and the poll is the feed's trouble. A poll's wrong row holds back no other thing's going, if its id can be read. A refused poll's warnings are doubts too. To report them would have let the same list pass the guard at its next poll.
 
-**Test.** `TestNoWarningOfAPollIsDroppedInSilence`.
+**Test.** `TestNoWarningOfAPollIsDroppedInSilence` and `TestAPollsWrongRowHoldsBackOnlyWhatItMayConcern`.
 
 **Cost.** A file with wrong rows asks once more what its feed has said. A doubt has no place, so a new thing is in the queue and on no map.

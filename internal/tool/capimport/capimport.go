@@ -25,10 +25,10 @@ import (
 )
 
 const (
-	kind, boot = "alert", "cap"
+	kind, boot = record.AlertKind, "cap"
 	// inForce is a hazard under the example treaty's default rule. None of the endings is an all-clear.
 	inForce                               = "unsafe"
-	superseded, cancelled, expired, ended = "superseded", "cancelled", "expired", "ended"
+	superseded, cancelled, expired, ended = record.AlertSuperseded, record.AlertCancelled, record.AlertExpired, record.AlertEnded
 	// accuracy is how far a sender's clock may be off.
 	accuracy = time.Minute
 )

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/lab/labtest"
 )
 
@@ -148,5 +149,35 @@ func TestAWithdrawalUnderANewNameEndsTheAllClearOfTheOld(t *testing.T) {
 	must(t, err, a.Send(t.Context()))
 	if fact, err := l.Operator("norvale").Fact(t.Context(), "road/7", "status"); err != nil || fact.Clear || statusOf(t, a).Witness == "" {
 		t.Errorf("the road is %s %s, %v", fact.Status, fact.Value.Text, err)
+	}
+}
+
+func TestClonesThatRebootedUnderRelease040(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	for _, upgraded := range []bool{true, false} {
+		d, thing := enrolDevice(t, l, fmt.Sprint("crew-", upgraded)), fmt.Sprint("bridge/", upgraded)
+		reboot := func() {
+			must(t, d.open().outbox.change(func(t *txn) error { t.State.Boot = client.NewBoot(); return nil }))
+		}
+		one, other := &twin{device: d, resume: d.image()}, &twin{device: d, resume: d.image()}
+		one.do(func() {
+			if reboot(); upgraded {
+				d.asOfRelease040(true)
+			}
+			d.say(thing, "closed").send()
+		})
+		other.do(func() {
+			reboot()
+			d.asOfRelease040(true)
+			d.pass(l, 2*time.Minute)
+			must(t, d.open().Refresh(t.Context()))
+			d.say(thing, "open").send()
+		})
+		fact, err := l.Operator("norvale").Fact(t.Context(), thing, "status")
+		if must(t, err); !upgraded {
+			knownissue.Shows(t, "clone-ends-a-closure-from-before-its-twins-upgrade", fact.Clear, "the bridge is %s %s", fact.Status, fact.Value.Text)
+		} else if !fact.Hazard {
+			t.Errorf("the bridge is %s %s", fact.Status, fact.Value.Text)
+		}
 	}
 }

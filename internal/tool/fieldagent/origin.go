@@ -41,6 +41,16 @@ func (t *txn) settleIn(o *outbox) {
 	}
 }
 
+// relateOldBoots has a folder that an earlier release has used begin a boot that is related to its first, after which its session is named.
+// Release 0.4.0 gave each boot an unrelated name, so that no store would compare the reports of two clones that had rebooted.
+func (t *txn) relateOldBoots() {
+	if first, _, _ := strings.Cut(t.Session, "."); t.ForgottenBy.IsZero() && t.Witness == "" && !strings.HasPrefix(t.State.Boot, first) {
+		if t.State.Boot = first; t.Origin.Life != "" {
+			t.Origin.Life += " ended"
+		}
+	}
+}
+
 // becomeCopy leaves to the original its name as a witness, and its session at the broker.
 func (t *txn) becomeCopy() {
 	t.takeNewWitness()

@@ -98,6 +98,7 @@ func (o *outbox) change(do func(*txn) error) error {
 		t.committed = t.Last
 		t.Clock.advance(o.uptime(), t.wall, t.Waiting == 0, &t.State.Token)
 		t.now, o.now = t.Clock.Reads, t.Clock.Reads
+		t.relateOldBoots()
 		if t.settleIn(o); !t.Numbered {
 			t.numberOldWords(before.Clock.Reads)
 		}

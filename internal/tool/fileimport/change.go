@@ -98,7 +98,7 @@ func (p *pass) asTheFeedSpells(s *statement, h *answer.Listed) record.Value {
 // missing decides about a fact that the feed has reported, and on which the file has no row.
 // That a thing has gone is said once: it is no sighting, so it answers no other witness.
 func (p *pass) missing(h *answer.Listed) (Report, error) {
-	if !p.isWhole() && !p.onlyBringsAnEndForward(h) { // a wrong row may be that of any thing that seems to have gone
+	if !p.showsGone(h.Thing) && !p.onlyBringsAnEndForward(h) {
 		return p.unmentioned(h), nil
 	}
 	d := p.decide(Report{Outcome: Gone, absent: len(h.Standing) > 0 || h.Ended != nil, Observation: intake.Observation{
@@ -119,7 +119,7 @@ func (p *pass) missing(h *answer.Listed) (Report, error) {
 	if len(d.said) == 0 && !d.isAwaited() && (h.Ended == nil || d.says(h.Ended)) {
 		return Report{}, nil
 	}
-	if p.yieldToPlan(&d.Observation); slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return l.HasGone() && d.movesTheEndOf(&l) }) || !p.isWhole() {
+	if p.yieldToPlan(&d.Observation); slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return l.HasGone() && d.movesTheEndOf(&l) }) || !p.showsGone(h.Thing) {
 		d.absent = false // it went with an earlier list, or may not have gone
 	}
 	if d.settle(); d.Outcome == Unchanged || d.Outcome == Older {

@@ -76,6 +76,7 @@ type File struct {
 	jumble    mapping.Jumble // of those whose cells cannot be told apart
 	nameless  mapping.Skips  // what those say whose ids are wrong
 	lostAnID  bool           // there is such a row, even if it says nothing yet
+	jumbled   bool           // there is a row whose cells cannot be told apart
 	skipped   []statement    // what the others say, as far as it can be read; one that is withdrawn cannot be
 	numbering numbering
 	made      making
@@ -239,6 +240,7 @@ func (f *File) readRows(ctx context.Context, in io.Reader, now time.Time) (err e
 // noteWrong keeps what shows which things a wrong row may be of.
 func (f *File) noteWrong(m *mapping.Mapping, row *table.Row, now time.Time) {
 	f.jumble.Add(m, row.Jumbled)
+	f.jumbled = f.jumbled || row.Err != nil
 	if thing := m.ThingOf(row.Cells); thing != "" {
 		f.misread.Store(thing, true)
 		for _, s := range m.WordsOf(row.Cells, now) {

@@ -206,6 +206,9 @@ func (c *comparison) guardPlans(ctx context.Context, list *survey, known, gone m
 		if len(gone[key]) == 0 || inForce && !slices.ContainsFunc(gone[key], func(h *slot) bool { return !hasBegun(h) }) {
 			continue
 		}
+		if vouched, has := listed[c.mapping.Unpadded(key.Thing)]; has && !vouched && !c.options.Replace && c.mapping.Unpadded(key.Thing) != key.Thing {
+			return fmt.Errorf("%w: it has %.80q, and lacks the feed's plan for %.80q", ErrLostZeros, c.mapping.Unpadded(key.Thing), key.Thing)
+		}
 		s.lacks = cmp.Or(s.lacks, answer.Key{Thing: key.Thing, Attribute: "planned " + key.Attribute})
 		if _, stays := listed[key.Thing]; !stays && !inForce && !lacked[key.Thing] {
 			lacked[key.Thing] = true

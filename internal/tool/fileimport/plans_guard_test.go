@@ -60,6 +60,12 @@ func TestAPlanIsCalledOffOnlyByAFileThatCouldLiftItsClosure(t *testing.T) {
 		"a filtered file": planned(func(f feed) {
 			_ = f.loadText("few.json", `[{"id":"B","status":"closed","beds":null,"note":null}]`, ago(1))
 		}),
+		"lost zeros": func(f feed) {
+			f = f.works()
+			f.load(f.day, ago(3), "B,closed", night("007", 2))
+			f.unvouched = true
+			f.fails(fileimport.ErrLostZeros, f.day, ago(1), "B,closed", night("7", 2))
+		},
 		"another list": twice(night("X", 4), night("Y", 4), night("Z", 4)),
 	})
 }
@@ -118,5 +124,15 @@ func TestAThingThatLeavesItsListKeepsItsName(t *testing.T) {
 			f.Errorf("it is called %s", name)
 		}
 		f.load(f.day, ago(1), "B,open,Town Hall") // that is no renumbering
+	}})
+}
+
+func TestAPlanCountsFromALoaderWhoIsNotCredible(t *testing.T) {
+	t.Parallel()
+	newRoomOf(t, 1).tell(t, map[string]func(feed){"plan": func(f feed) {
+		f = f.works()
+		f.saw(f.chief, "open", 0.5)
+		f.load(f.person(f.T, "norvale", "v"+f.issuer[:1], volunteer), ago(3), "B,closed", night("A", 2))
+		f.isDueBy(2, true)
 	}})
 }

@@ -51,6 +51,16 @@ func (f *File) mayLackRows() string {
 	return ""
 }
 
+// showsGone reports whether a thing that the file lacks has gone. Somebody can mend a file's wrong rows, so till then any may be that thing's.
+// Nobody mends a poll's, so those hold back only the things that they name, unless one names none.
+func (c *comparison) showsGone(thing string) bool {
+	if c.isWhole() || !c.isPolled() || c.partial != "" || c.lostAnID || c.jumbled || c.totals.doubtful != nil {
+		return c.isWhole()
+	}
+	_, misread := c.misread.Load(thing)
+	return !misread
+}
+
 // trouble returns ErrIncomplete if a poll that has been sent has not brought the network up to its feed.
 func (c *comparison) trouble(sent Summary) error {
 	switch {

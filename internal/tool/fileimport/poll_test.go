@@ -171,3 +171,22 @@ func TestAPollsWarningCountsWhateverItsPublishersDateDoes(t *testing.T) {
 	}
 	newRoomOf(t, 1).tell(t, map[string]func(feed){"it stands still": story(6, 6), "it goes back": story(1, 2)})
 }
+
+func TestAPollsWrongRowHoldsBackOnlyWhatItMayConcern(t *testing.T) {
+	t.Parallel()
+	story := func(wrong string, reopens bool) func(feed) {
+		return func(f feed) {
+			f = f.bridges().with(`gone = "closed"`, `gone = "open"`, `type = "text"`, "values = ['closed', 'open']")
+			if err := f.poll(answered{body: listOf([]string{rowOf("A", "closed", ""), rowOf("B", "closed", ""), rowOf("C", "closed", "")})}); err != nil {
+				f.Fatal(err)
+			}
+			err := f.poll(answered{body: listOf([]string{rowOf("C", "closed", ""), wrong})})
+			if !errors.Is(err, fileimport.ErrIncomplete) || f.factOf("A").Hazard == reopens || !f.factOf("B").Hazard {
+				f.Errorf("the poll gives %v, A is %v, and B is %v", err, f.factOf("A").Value, f.factOf("B").Value)
+			}
+		}
+	}
+	newRoomOf(t, 1).tell(t, map[string]func(feed){
+		"a wrong word": story(rowOf("B", "Flooded", ""), true), "no id": story(rowOf("", "closed", ""), false), "no cells": story(`"B"`, false),
+	})
+}

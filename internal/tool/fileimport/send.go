@@ -54,7 +54,7 @@ type comparison struct {
 }
 
 // Send reports, as a source, what the file changes. It leaves out wrong rows, casts their doubts, and
-// if there are any it takes no thing to have gone. After an error some of the
+// if there are any it takes no thing to have gone, unless it is a poll. After an error some of the
 // file may have been saved, and sending it again adds only the rest. After
 // ErrCutShort, ErrOtherList, ErrNoColumn, ErrLostZeros, ErrRenumbered or ErrRowNumbers none has been.
 func (f *File) Send(ctx context.Context, source *client.Client) (Summary, error) {
