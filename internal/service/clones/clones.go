@@ -30,6 +30,7 @@ import (
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/store"
 )
 
@@ -191,12 +192,32 @@ func (all runs) Share(parts []record.Partition) runs { return store.ShareOf(all,
 // findings are the refusals of some runs, by their partition and index.
 type findings map[record.Partition]map[int]string
 
+// A sighting is one replica's answer to a look.
+type sighting struct {
+	Found       findings
+	Unconfirmed []record.Partition `cbor:",omitempty"`
+}
+
+var errUnconfirmed = fmt.Errorf("%w: the report cannot be checked against a clone's, since %s", rpc.ErrUnavailable, answer.UnconfirmedNote)
+
 // Check looks at one source's first-hand reports.
 func (g *Guard) Check(ctx context.Context, reports []Report) {
-	asked, byStream, members := runs{}, map[stream]*run{}, [][]*Report{}
-	policy := g.store.Policy()
+	all := make([]*Report, len(reports))
 	for i := range reports {
-		report := &reports[i]
+		all[i] = &reports[i]
+	}
+	policy := g.store.Policy()
+	answered := g.lookAt(ctx, all, policy)
+	// That their notes were saved shows a majority to be back, and it may yet refuse them.
+	if urgent := g.passWarnings(ctx, all, policy); !answered && urgent != nil {
+		g.lookAt(ctx, urgent, policy)
+	}
+}
+
+// lookAt sets each report's Refusal and Unchecked. It reports whether every partition had a majority.
+func (g *Guard) lookAt(ctx context.Context, reports []*Report, policy *verdict.Policy) (answered bool) {
+	asked, byStream, members := runs{}, map[stream]*run{}, [][]*Report{}
+	for _, report := range reports {
 		t := report.Teller
 		of := stream{answer.Key{Thing: report.Thing, Attribute: report.Attribute}, t.Source, deviceOf(t.Boot), t.WitnessName}
 		r := byStream[of]
@@ -213,8 +234,10 @@ func (g *Guard) Check(ctx context.Context, reports []Report) {
 	}
 	replies, short, err := g.look().Ask(ctx, g.store, slices.Sorted(maps.Keys(asked)), asked)
 	var refused []*Report
+	var unconfirmed []record.Partition
 	for _, reply := range replies {
-		for _, refusals := range reply {
+		unconfirmed = append(unconfirmed, reply.Unconfirmed...)
+		for _, refusals := range reply.Found {
 			for index, why := range refusals {
 				for _, report := range members[index] {
 					if report.Refusal == "" {
@@ -225,30 +248,43 @@ func (g *Guard) Check(ctx context.Context, reports []Report) {
 			}
 		}
 	}
-	for i := range reports {
-		if slices.Contains(short, record.PartitionOf(reports[i].Thing)) {
-			reports[i].Unchecked = err
+	// A look that may have missed a saved report has failed, unless no value of the attribute is more cautious than another.
+	unsure := map[record.Partition]error{}
+	for p := range asked {
+		if unsure[p] = g.store.Lost(p); unsure[p] == nil && slices.Contains(unconfirmed, p) {
+			unsure[p] = errUnconfirmed
+		}
+	}
+	for _, r := range reports {
+		if p := record.PartitionOf(r.Thing); slices.Contains(short, p) {
+			r.Unchecked = err
+		} else if r.Unchecked = unsure[p]; r.Unchecked != nil && !policy.Rule(r.Thing, r.Attribute).Graded() {
+			r.Unchecked = nil
 		}
 	}
 	g.spareRetries(ctx, refused)
-	if err != nil {
-		g.passWarnings(ctx, reports, policy)
-	}
+	return err == nil
 }
 
 // passWarnings lets through the warnings that could not be checked. Each first gets a note, since a clone's report may end it.
-func (g *Guard) passWarnings(ctx context.Context, reports []Report, policy *verdict.Policy) {
+func (g *Guard) passWarnings(ctx context.Context, reports []*Report, policy *verdict.Policy) (urgent []*Report) {
 	var warnings []*Report
 	var notes []record.Record
-	for i := range reports {
-		if r := &reports[i]; r.Unchecked != nil && r.Refusal == "" && policy.Rule(r.Thing, r.Attribute).Sense(r.Value).Warns() {
+	for _, r := range reports {
+		if r.Unchecked != nil && r.Refusal == "" && policy.Rule(r.Thing, r.Attribute).Sense(r.Value).Warns() {
 			warnings, notes = append(warnings, r), append(notes, noteOf(new(g.store.Board.State().SaltKey().Salted(*r.Record))))
 		}
 	}
+	if warnings == nil {
+		return nil
+	}
 	errs := g.store.Save(ctx, notes)
 	for i, r := range warnings {
-		r.Urgent = errs == nil || errs[i] == nil
+		if r.Urgent = errs == nil || errs[i] == nil; r.Urgent {
+			urgent = append(urgent, r)
+		}
 	}
+	return urgent
 }
 
 // noteOf returns the private record which says that a report was let through unchecked.
@@ -259,15 +295,19 @@ func noteOf(r *record.Record) record.Record {
 	}
 }
 
-func (g *Guard) look() store.MajorityQuery[runs, findings] {
-	return store.MajorityQuery[runs, findings]{Name: "clones/look", Run: func(_ context.Context, shards []store.Shard, asked runs) (findings, error) {
+func (g *Guard) look() store.MajorityQuery[runs, sighting] {
+	return store.MajorityQuery[runs, sighting]{Name: "clones/look", Run: func(_ context.Context, shards []store.Shard, asked runs) (sighting, error) {
 		found, held, policy := findings{}, map[record.Partition]store.Shard{}, g.store.Policy()
 		var all []*run
+		var unconfirmed []record.Partition
 		for _, shard := range shards {
+			if shard.Picture.Unconfirmed() {
+				unconfirmed = append(unconfirmed, shard.Partition)
+			}
 			found[shard.Partition], held[shard.Partition], all = map[int]string{}, shard, append(all, asked[shard.Partition]...)
 		}
 		savedBeside := func(r *run) string { return g.savedBeside(held[r.partition()], r, policy) }
-		return found, g.pending.admit(all, savedBeside, func(r *run, why string) { found[r.partition()][r.Index] = why })
+		return sighting{found, unconfirmed}, g.pending.admit(all, savedBeside, func(r *run, why string) { found[r.partition()][r.Index] = why })
 	}}
 }
 

@@ -13,7 +13,6 @@ import (
 
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/clones"
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memcluster"
 	"example.org/entente/internal/testkit/memdisk"
 )
@@ -134,11 +133,21 @@ func TestNoFaultLetsBothAReportAndItsClonesThrough(t *testing.T) {
 					fronts := keepLooksFrom(c, missed)
 					guard := guardOf(fronts[random.IntN(len(fronts))])
 					if i%8 == 0 {
-						if r := check(c.Context(), guard, first[i]); !passes(r) {
+						// Beside a store that stays down the others are unconfirmed, and the retry passes once it is back.
+						if r := check(c.Context(), guard, first[i]); r.Refusal != "" || r.Unchecked != nil && down == nil {
 							c.Errorf("%q: the retry of report %d gets %q, %v", story, i, r.Refusal, r.Unchecked)
 						}
 					} else if r := check(c.Context(), guard, second[i]); passed[i] && r.Refusal == "" {
 						c.Errorf("%q: report %d was let through, and its clone's is not refused: %v", story, i, r.Unchecked)
+					}
+				}
+				if down != nil {
+					c.Start(down)
+					time.Sleep(15 * time.Second)
+					for i := 0; i < things; i += 8 {
+						if r := check(c.Context(), guardOf(keepLooksFrom(c, down)[0]), first[i]); !passes(r) {
+							c.Errorf("%q: the last retry of report %d gets %q, %v", story, i, r.Refusal, r.Unchecked)
+						}
 					}
 				}
 			})
@@ -159,6 +168,19 @@ func TestACloneWhoseOriginalsClosureOnlyAnAbsentStoreHolds(t *testing.T) {
 		c.Start(old)
 		c.Start(unaware)
 		time.Sleep(15 * time.Second)
-		knownissue.Shows(c.T, "clone-beside-an-old-disk", passes(look(c, 1, "b", "bridge/1", 2, "open")), "the clone's all-clear is let through")
+		if r := look(c, 1, "b", "bridge/1", 2, "open"); passes(r) || r.Urgent {
+			c.Error("the clone's all-clear is let through")
+		}
+		if r := look(c, 1, "b", "bridge/2", 3, "closed"); !r.Urgent {
+			c.Errorf("a warning gets %q, %v", r.Refusal, r.Unchecked)
+		}
+		c.Start(absent)
+		time.Sleep(15 * time.Second)
+		if r := look(c, 1, "b", "bridge/1", 2, "open"); r.Refusal == "" {
+			c.Errorf("once the closure is back, the all-clear gets %v", r.Unchecked)
+		}
+		if r := look(c, 1, "b", "bridge/3", 4, "open"); !passes(r) {
+			c.Errorf("another fact's all-clear then gets %q, %v", r.Refusal, r.Unchecked)
+		}
 	})
 }

@@ -1,0 +1,28 @@
+package clones_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
+	"example.org/entente/internal/testkit/memcluster"
+)
+
+func TestAWarningIsLookedAtAgainOnceAMajorityIsBack(t *testing.T) {
+	memcluster.Run(t, 5, func(c *memcluster.Cluster) {
+		const thing = "bridge/1"
+		front := slices.IndexFunc(c.Stores, func(m *memcluster.Machine) bool { return !store.Holds(m.Store, record.PartitionOf(thing)) })
+		c.Check(errors.Join(c.Stores[front].Store.Save(c.Context(), []record.Record{*report("b", thing, 9, "open").Record})...))
+		back := time.Now().Add(2 * time.Second)
+		c.Stores[front].Refuse(func(_, method string) bool {
+			return strings.HasSuffix(method, "clones/look") && time.Now().Before(back)
+		})
+		if r := look(c, front, "b", thing, 1, "closed"); r.Refusal == "" {
+			c.Errorf("the closure is let through beside its clone's all-clear: %v", r.Unchecked)
+		}
+	})
+}
