@@ -3,7 +3,10 @@ package timeline
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
+	"sort"
+	"time"
 
 	"example.org/entente/internal/model/record"
 )
@@ -91,9 +94,12 @@ func (o *Order) LastLostTime(network string) (last LostTime, ms int64) {
 	return last, ms
 }
 
+// HasLostTime reports whether any network has stated some.
+func (o *Order) HasLostTime() bool { return o != nil && len(o.stalls) > 0 }
+
 // LostSince returns the most that a network's timeline may have lost since an era of it read ms.
 func (o *Order) LostSince(era EraKey, ms int64) int64 {
-	if o == nil || len(o.stalls) == 0 {
+	if !o.HasLostTime() {
 		return 0
 	}
 	return o.lostAfter(era.Era, Instant{era, ms})
@@ -121,4 +127,24 @@ func (o *Order) isPast(s stall, t Instant) bool {
 		return s.At < then
 	}
 	return t.MS >= 0
+}
+
+// Stretch returns the stamp of a report with an age, allowing for time that was found to be lost after it ends. The report may have come after a
+// standstill that nobody yet knew of, and its age was then counted back over that. It came before the loss was stated, and an age widens a stamp by a fifth of itself.
+func (o *Order) Stretch(network string, s record.Stamp) record.Stamp {
+	era, latest := EraKey{network, s.Era}, int64(s.Latest)
+	lost := o.LostSince(era, latest*TickMS)
+	if lost == 0 || s.Latest == record.NoLatest || s.Earliest > s.Latest {
+		return s
+	}
+	width := int64(s.Wait() / record.Tick)
+	if s.Bounded() {
+		width = latest - int64(s.Earliest)
+	}
+	most := min(int64(TickAtOrAfter(lost)), (9*width+1)/2, record.NoLatest-1-latest)
+	by := sort.Search(int(min(most, math.MaxInt32)), func(i int) bool { return o.LostSince(era, (latest+int64(i))*TickMS) == 0 })
+	if s.Latest += int32(by); !s.Bounded() {
+		return s.Unbound(s.Wait() + time.Duration(by)*record.Tick)
+	}
+	return s
 }
