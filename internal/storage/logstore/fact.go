@@ -132,28 +132,49 @@ func (all *chronicles) find(key factKey) *chronicle {
 }
 
 // keep notes the use of a chronicle, whose turn the caller has. It forgets a short one, and the least recent beyond some bytes.
+// One that was forgotten while its caller waited stays so, and nothing holds it once its last caller has gone.
 func (all *chronicles) keep(key factKey, c *chronicle, most int64) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if c.expiry != nil {
-		c.expiry.Stop()
-	}
-	if c.size, c.used = c.bytes(), time.Now(); c.copies.count < longHistory {
-		delete(all.kept, key)
+	if all.kept[key] != c {
 		return
 	}
-	c.expiry = time.AfterFunc(chronicleLasts, func() {
-		all.mu.Lock()
-		defer all.mu.Unlock()
-		maps.DeleteFunc(all.kept, func(_ factKey, other *chronicle) bool { return other == c })
-	})
+	if c.size, c.used = c.bytes(), time.Now(); c.copies.count < longHistory {
+		all.forget(key)
+		return
+	}
+	if c.expiry == nil {
+		c.expiry = time.AfterFunc(chronicleLasts, func() { all.forgetUsedBy(time.Now().Add(-chronicleLasts)) })
+	}
+	c.expiry.Reset(chronicleLasts)
 	var size int64
 	for _, key := range slices.SortedFunc(maps.Keys(all.kept), func(a, b factKey) int { return all.kept[b].used.Compare(all.kept[a].used) }) {
 		if other := all.kept[key]; other.expiry != nil {
 			if size += other.size; size > most {
-				other.expiry.Stop()
-				delete(all.kept, key)
+				all.forget(key)
 			}
 		}
 	}
 }
+
+// forget takes the caller to hold the lock.
+func (all *chronicles) forget(key factKey) {
+	if expiry := all.kept[key].expiry; expiry != nil {
+		expiry.Stop()
+	}
+	delete(all.kept, key)
+}
+
+// forgetUsedBy leaves those that have been used since a time, and those that are still being made.
+func (all *chronicles) forgetUsedBy(last time.Time) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for key, c := range all.kept {
+		if c.expiry != nil && !c.used.After(last) {
+			all.forget(key)
+		}
+	}
+}
+
+// ForgetHistories frees what Newest has remembered.
+func (l *Ledger) ForgetHistories() { l.chronicles.forgetUsedBy(time.Now()) }
