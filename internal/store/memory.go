@@ -22,3 +22,13 @@ func (sh Shard) Scale(bytes int) int { return int(sh.budget.Scale(int64(bytes)))
 func (sh Shard) Reserve(ctx context.Context) (release func()) {
 	return sh.budget.Reserve(ctx, sh.budget.Scale(streamBytes))
 }
+
+// AwaitWindow waits, for a large Window on one thing, for the turn that a Window on all things takes.
+func (sh Shard) AwaitWindow(ctx context.Context) (done func(), _ error) {
+	select {
+	case sh.windows <- struct{}{}:
+		return func() { <-sh.windows }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

@@ -117,6 +117,9 @@ const (
 	runBytes    = 1 << 20
 )
 
+// firstRecords is the limit of one thing's first page. Few things have more, and only their later pages wait for a turn.
+const firstRecords = 16 << 10
+
 // A historyAsk asks for the history of Thing, or of all things if that is empty.
 type historyAsk struct {
 	Thing string
@@ -178,7 +181,18 @@ var historyQuery = store.Query[historyAsk, historyPage]{
 		if strings.HasPrefix(ask.Thing, store.PrivatePrefix) {
 			return page, nil
 		}
-		page.More, err = shards[0].Window(ctx, ask.Thing, ask.After.passed, pageRecords, func(run []record.Record) bool {
+		limit := pageRecords
+		if ask.Thing != "" && ask.After == nil {
+			limit = firstRecords
+		} else if ask.Thing != "" {
+			done, err := shards[0].AwaitWindow(ctx)
+			if err != nil {
+				return page, err
+			}
+			defer done()
+			limit /= 4 // it is one run, which is copied as it is sorted
+		}
+		page.More, err = shards[0].Window(ctx, ask.Thing, ask.After.passed, limit, func(run []record.Record) bool {
 			return page.add(run, shards[0].Scale(pageBytes)) && ctx.Err() == nil
 		})
 		return page, cmp.Or(err, ctx.Err())

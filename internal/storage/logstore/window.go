@@ -63,7 +63,7 @@ func (l *Ledger) fill(w *window, p record.Partition, thing string) error {
 		if thing == "" {
 			err = b.Resume(w.reached, w.take)
 		} else {
-			err = b.Select([]string{thing}, w.take)
+			err = b.SelectInParts(thing, w.takePart)
 		}
 		if err != nil {
 			return err
@@ -113,6 +113,15 @@ func (w *window) take(run []record.Record) bool {
 	from, to := sort.Search(len(run), func(i int) bool { return !w.passed(&run[i]) }), w.wanted(run)
 	w.taken = append(w.taken, run[min(from, to):to]...)
 	return to == len(run)
+}
+
+// takePart is take for a block that has many records of one thing, which could alone pass the limit.
+func (w *window) takePart(run []record.Record) bool {
+	goesOn := w.take(run)
+	if len(w.taken) > w.limit/8 {
+		w.keep()
+	}
+	return goesOn
 }
 
 // wanted counts the sorted records up to last, with every copy and twin of it.
