@@ -96,15 +96,15 @@ func (s *Store) Judged() int64 { return s.picture.Work() }
 func (s *Store) Strays() int { return len(s.handover.Strays(s.layout())) }
 
 // Rush keeps the store merging for a few seconds more, so that it compares no summary.
-func (s *Store) Rush() { s.activity.prolong() }
+func (s *Store) Rush() { s.activity.blocks.prolongBy(true) }
 
 // DropAndCompare ends a rush, and drops the strays just after their summaries have been found due. It returns how many were.
 func (s *Store) DropAndCompare() int {
 	due := s.auditor.Due()
 	s.handover.Drop(s.layout(), s.handover.Strays(s.layout()))
-	s.activity.mu.Lock()
-	s.activity.last = time.Time{}
-	s.activity.mu.Unlock()
+	s.activity.blocks.mu.Lock()
+	s.activity.blocks.last = time.Time{}
+	s.activity.blocks.mu.Unlock()
 	for _, c := range due {
 		s.auditor.Compare(c)
 	}

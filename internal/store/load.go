@@ -7,15 +7,15 @@ import (
 	"example.org/entente/internal/storage/picture"
 )
 
-// Merging reports whether large blocks are moving through this store, or much
-// is waiting to, so that work which can wait should.
+// Merging reports whether large blocks are coming to this store, or much is waiting to.
+// A store that is only busy is not merging.
 func (s *Store) Merging() bool {
 	for partner, records := range s.Stats().Backlog {
 		if records >= logstore.SmallBlock && s.Routes.Link(partner) == route.Up {
 			return true
 		}
 	}
-	return s.activity.merging()
+	return s.activity.takesBacklog()
 }
 
 // Totals sums up the verdicts of this store's own partitions as they were last

@@ -3,7 +3,7 @@ package store
 import "example.org/entente/internal/model/record"
 
 // BeginRush has the store behave as if a large block had just come.
-func BeginRush(s *Store) { s.activity.prolong() }
+func BeginRush(s *Store) { s.activity.blocks.prolongBy(true) }
 
 // HoldCores keeps a store's passes waiting.
 func HoldCores(s *Store) (release func()) {

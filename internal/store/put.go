@@ -155,13 +155,13 @@ func (s *Store) unload(c verify.Consignment) error {
 	defer s.noteImport(c.Blocks)
 	relayed := 0
 	for _, b := range c.Blocks {
-		s.activity.bulk(b.Span.Len())
+		s.activity.importing(b.Span.Len())
 		defer s.judging.Arriving(b.Span)()
 		if origin := b.Span.Log.Origin; origin != s.home && len(s.Routes.Gateways(origin)) == 0 {
 			relayed += b.Span.Len()
 		}
 	}
-	s.activity.bulk(relayed) // the backlogs of many small networks have no large block
+	s.activity.importing(relayed) // the backlogs of many small networks have no large block
 	if c.Reduction != nil {
 		return s.ledger.PutReduced(c.Blocks, c.Reduction)
 	}

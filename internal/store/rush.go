@@ -24,22 +24,52 @@ type rush struct {
 	mu          sync.Mutex
 	began, last time.Time
 	holders     int
+	imports     bool // some of its blocks have come, and not only gone
 }
 
-// bulk notes a block that has come or gone.
-func (r *rush) bulk(records int) {
+// rushes are kept apart, so that a long spell of writes leaves a merge its whole time, and is not taken for one.
+type rushes struct{ blocks, writes rush }
+
+// bulk notes a block that has gone.
+func (r *rushes) bulk(records int) {
 	if records >= logstore.SmallBlock {
-		r.prolong()
+		r.blocks.prolong()
 	}
 }
 
-func (r *rush) prolong() {
+// importing notes a block that has come.
+func (r *rushes) importing(records int) {
+	if records >= logstore.SmallBlock {
+		r.blocks.prolongBy(true)
+	}
+}
+
+// merging reports whether there is a rush of either kind, so that work which can wait should.
+func (r *rushes) merging() bool { return r.blocks.merging() || r.writes.merging() }
+
+// takesBacklog reports whether there is a rush in which blocks have come.
+func (r *rushes) takesBacklog() bool {
+	r.blocks.mu.Lock()
+	imports := r.blocks.imports
+	r.blocks.mu.Unlock()
+	return imports && r.blocks.merging()
+}
+
+func (r *rushes) hold() (release func()) {
+	blocks, writes := r.blocks.hold(), r.writes.hold()
+	return func() { blocks(); writes() }
+}
+
+func (r *rush) prolong() { r.prolongBy(false) }
+
+func (r *rush) prolongBy(imports bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
 	if now.Sub(r.last) > rushEnds && r.holders == 0 {
 		r.began = now
 	}
+	r.imports = imports || r.imports && (r.holders > 0 || now.Sub(r.last) < rushFades)
 	r.last = now
 }
 
@@ -58,7 +88,7 @@ func (r *rush) hold() (release func()) {
 	}
 }
 
-// merging reports whether there is a rush, so that work which can wait should.
+// merging reports whether the rush goes on.
 func (r *rush) merging() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -47,4 +47,4 @@ func BacklogOf(s *Store, origin string, p record.Partition) int { return s.Pulle
 func HoldsSummaries(s *Store) bool { return len(s.summaries.Tips()) > 0 }
 
 // TakesBacklog reports whether a store has just taken some of a backlog.
-func TakesBacklog(s *Store) bool { return s.activity.merging() }
+func TakesBacklog(s *Store) bool { return s.activity.takesBacklog() }

@@ -11,7 +11,7 @@ import (
 
 // activity is what this life of the store has been doing.
 type activity struct {
-	rush
+	rushes
 	appended, imported atomic.Int64 // records, checkpoints aside
 	packTime           atomic.Int64 // nanoseconds, summed over workers
 	news               atomic.Int64 // rises when the peers should hear of new import points

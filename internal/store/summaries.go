@@ -94,7 +94,7 @@ func (s *Store) serveKeepPieces(ctx context.Context, req piecesRequest) (receipt
 
 func (s *Store) keepPieces(pieces []*summarysync.Piece) error {
 	for _, p := range pieces {
-		s.activity.bulk(frontier.Count(p.Scope.New))
+		s.activity.importing(frontier.Count(p.Scope.New))
 	}
 	err := s.summaries.Keep(pieces)
 	for _, p := range pieces {

@@ -42,7 +42,7 @@ func (s writing) Appending(records []record.Record) {
 	s.leaving.NoteAppend()
 	s.activity.count(records)
 	if schedlag.High() {
-		s.activity.prolong()
+		s.activity.writes.prolong()
 	}
 }
 
