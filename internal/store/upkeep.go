@@ -44,6 +44,7 @@ type upkeep struct {
 func (s *Store) runUpkeep() {
 	now := time.Now()
 	u := upkeep{store: s, looked: now, flushed: now, counted: now, listed: now, scrubber: newScrubber(now), tidy: -1, links: map[string]linkWatch{}}
+	s.Budget.AddCache(s.ledger.ForgetHistories)
 	for wait := time.Duration(0); host.Pause(s.ctx, wait, nil); {
 		worked, err := u.step()
 		switch {
@@ -86,6 +87,7 @@ func (u *upkeep) look(now time.Time) {
 func (u *upkeep) step() (worked bool, err error) {
 	s, now := u.store, time.Now()
 	u.look(now)
+	s.Budget.EmptyCachesIfShort()
 	u.tendFences(now)
 	if err := s.ledger.Mend(); err != nil {
 		return false, err

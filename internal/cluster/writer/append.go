@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -101,7 +102,8 @@ func (w *Writer) serveAppend(ctx context.Context, req appendRequest) (summedRece
 }
 
 func (w *Writer) acceptBatch(under placement.ID, batch logstore.Batch, writer frontier.Life, upload bool) (summedReceipt, error) {
-	if err := w.checkTail(2 * writerTailLimit); err != nil {
+	thingOf := func(i int) string { return batch.Records[i].Thing }
+	if err := cmp.Or(w.checkTail(2*writerTailLimit), w.checkMemory(len(batch.Records), thingOf)); err != nil {
 		return summedReceipt{}, err
 	}
 	w.Replica.Appending(batch.Records)

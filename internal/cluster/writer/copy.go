@@ -13,7 +13,7 @@ import (
 func (w *Writer) Copy(records []record.Record) ([]frontier.Span, error) {
 	w.brake()
 	l, rows := w.Peers.Layout(), writes.RowsOf(records)
-	if err := cmp.Or(w.checkTail(writerTailLimit/2), w.canWrite(l, rows[0].Partition, map[string]bool{})); err != nil {
+	if err := cmp.Or(w.checkTail(writerTailLimit/2), w.Budget.Room(), w.canWrite(l, rows[0].Partition, map[string]bool{})); err != nil {
 		return nil, err
 	}
 	slots := slotsOf([][]*writes.Row{rows}, len(rows), w.State().Treaty())

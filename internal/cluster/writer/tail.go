@@ -2,8 +2,10 @@ package writer
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
+	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
@@ -19,7 +21,24 @@ func (w *Writer) checkTail(limit int64) error {
 	if _, size := w.Ledger.Tail(); size > w.Budget.Scale(limit) {
 		return fmt.Errorf("%w: %s takes writes faster than it can pack them", rpc.ErrOverloaded, w.Peers.Self)
 	}
-	return w.Budget.Room()
+	return nil
+}
+
+// smallWrite is the most records that a store takes together while it is short of memory.
+const smallWrite = 512
+
+// checkMemory says why so many records cannot be taken. A small write may have a warning, which the store that it was sent to
+// has looked for. One with the stores' own records always passes, since it may be what frees the memory.
+func (w *Writer) checkMemory(records int, thingOf func(i int) string) error {
+	if err := w.Budget.Room(); err == nil || records > smallWrite {
+		return err
+	}
+	for i := range records {
+		if strings.HasPrefix(thingOf(i), block.PrivatePrefix) {
+			return nil
+		}
+	}
+	return w.Budget.RoomForWarnings()
 }
 
 // brake delays a write by more the further packing has fallen behind. Senders then

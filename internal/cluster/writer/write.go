@@ -32,7 +32,7 @@ func (w *Writer) Write(rows []*writes.Row, brief bool) (failed []record.Partitio
 		w.brake()
 	}
 	l, groups := w.Peers.Layout(), writes.ByPartition(rows)
-	if err := w.checkTail(writerTailLimit); err != nil {
+	if err := cmp.Or(w.checkTail(writerTailLimit), w.checkMemory(len(rows), func(i int) string { return rows[i].Thing })); err != nil {
 		return writes.Partitions(groups), err
 	}
 	// Refusing here keeps a write that is bound to fail from filling the log with retries.

@@ -32,9 +32,9 @@ const (
 	originMark  = 40 // those of all of a partner's sources
 	sweepMark   = 45 // those of all networks, past which silent ones are freed at once
 	scratchMark = 55 // scratch buffers are no longer kept
-	refuseMark  = 70
-	workMark    = 85 // with what bulk work has reserved
-	heapMark    = 95 // with garbage
+	refuseMark  = 70 // caches are emptied, and imports and most writes are refused
+	workMark    = 85 // with what bulk work has reserved; by itself, long reads are refused
+	heapMark    = 95 // with garbage; by itself, even warnings are refused
 )
 
 // A Size is a number of bytes, as people write it: 1GiB, 512 MB. Zero is unstated.
@@ -59,6 +59,7 @@ type Budget struct {
 	used      atomic.Int64 // the live heap and the stacks, at the last collection
 
 	reserved reservations
+	caches   caches
 }
 
 // New returns a budget of that size or, if it is unstated, of four fifths of the
@@ -125,11 +126,19 @@ func (b *Budget) ForNames() (source, origin int64) {
 func (b *Budget) ForBatch() int64 { return (max(b.Limit(), least) - 192<<20) / 16 }
 
 // Room fails with rpc.ErrOverloaded while the heap is so full that the collector has too little to work in.
-func (b *Budget) Room() error {
+func (b *Budget) Room() error { return b.under(refuseMark) }
+
+// RoomToStream is Room for a read that goes through many records.
+func (b *Budget) RoomToStream() error { return b.under(workMark) }
+
+// RoomForWarnings is Room for a small write that may warn of a danger. It is the last to fail.
+func (b *Budget) RoomForWarnings() error { return b.under(heapMark) }
+
+func (b *Budget) under(mark int64) error {
 	if b == nil {
 		return nil
 	}
-	if used := b.used.Load(); used > b.share(refuseMark) {
+	if used := b.used.Load(); used > b.share(mark) {
 		return fmt.Errorf("%w: it is short of memory, with %s in use of %s", rpc.ErrOverloaded, Size(used), Size(b.limit))
 	}
 	return nil

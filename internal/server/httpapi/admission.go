@@ -20,6 +20,12 @@ const briefWrite = 1 << 10
 // pressingWrite is the largest batch that is read for warnings before it has been admitted. Each refusal of one costs that reading.
 const pressingWrite = 8 << 10
 
+// A store that is short of memory also looks for a warning in a batch of so many bytes, if it has so few reports: one may have an outline.
+const (
+	largeWarnings = 256 << 10
+	fewWarnings   = 4
+)
+
 // pools keep each kind of work from crowding out the others, and each source from crowding out the rest.
 type pools struct {
 	writes   *admission.Brisk // of brief batches
@@ -30,6 +36,8 @@ type pools struct {
 	bodies   *admission.Pool  // by bytes: large requests that are arriving, or waiting at the gate
 	receipts *admission.Pool  // by bytes: the results of large batches, until they have been sent
 	scans    *admission.Pool  // by number: reads of many things
+	feeds    *admission.Pool  // by number: reads of the change feed
+	lookout  *lookout         // at which its followers wait
 	answers  answers
 	streams  *admission.Pool // by number
 	records  *admission.Pool // by number: those streams that write Parquet
@@ -38,6 +46,7 @@ type pools struct {
 
 func newPools(b *budget.Budget, share int) pools {
 	cores := int64(cmp.Or(share, runtime.GOMAXPROCS(0)))
+	scans := max(4, min(cores/2, b.Scale(16)))
 	return pools{
 		// Writes spend most of their time waiting for the beat of the network, and for its disks.
 		writes:   admission.NewBrisk(128*cores, 2048, 200*time.Millisecond),
@@ -47,7 +56,9 @@ func newPools(b *budget.Budget, share int) pools {
 		readers:  make(chan struct{}, max(1, cores/2)),
 		bodies:   admission.New(max(b.Scale(256<<20), 2*intake.MaxBody)), // one source gets half
 		receipts: admission.New(b.Scale(256 << 20)),
-		scans:    admission.New(max(4, min(cores/2, b.Scale(16)))),
+		scans:    admission.New(scans),
+		feeds:    admission.New(scans),
+		lookout:  new(lookout),
 		answers:  answers{admission.New(b.Scale(128 << 20)), admission.New(b.Scale(384 << 20))},
 		streams:  admission.New(b.Scale(64)),
 		records:  admission.New(max(b.Scale(4), 1)),
@@ -57,7 +68,7 @@ func newPools(b *budget.Budget, share int) pools {
 
 // scanRoutes are those whose work grows with the picture, or with a thing's history.
 var scanRoutes = map[string]bool{
-	"GET /v1/facts": true, "GET /v1/things": true, "GET /v1/contested": true, "GET /v1/changes": true, "GET /v1/tile": true,
+	"GET /v1/facts": true, "GET /v1/things": true, "GET /v1/contested": true, "GET /v1/tile": true,
 	"GET /v1/history": true, "GET /v1/sources": true, "POST /v1/preview": true, "GET /v1/same": true, "POST /v1/same": true,
 	"GET /v1/places": true, "GET /v1/queue": true, "GET /v1/totals": true, "GET /v1/merges/changes": true, "POST /v1/rulings/bulk": true,
 }
@@ -80,6 +91,8 @@ func (s *Server) entranceOf(pattern string, access Access, request any) entrance
 	var enter entrance = s.pools.calls.Enter
 	if some, may := request.(mayScan); scanRoutes[pattern] || may && some.scans() {
 		enter = oneOf(s.pools.scans)
+	} else if pattern == "GET /v1/changes" {
+		enter = oneOf(s.pools.feeds)
 	}
 	if access.ReadOnly {
 		return s.reading(enter)
@@ -111,16 +124,21 @@ func admit(ctx context.Context, enter entrance) (leave func(), _ error) {
 
 // admitWrite waits for room for a source's batch, which open can read.
 func (s *Server) admitWrite(ctx context.Context, source string, body []byte, open func([]byte) (*intake.Reader, error)) (leave func(), _ error) {
-	if err := s.Store.Budget.Room(); err != nil {
-		return nil, err
+	if short := s.Store.Budget.Room(); short != nil {
+		if s.Store.Budget.RoomForWarnings() != nil || len(body) > largeWarnings {
+			return nil, short
+		}
+		if batch, err := open(body); err != nil || len(body) > pressingWrite && batch.Count > fewWarnings || !s.isPressing(source, batch, nil) {
+			return nil, short
+		}
+		return s.pools.warnings.Enter(ctx, source)
 	}
 	brief, hasRoom := len(body) <= briefWrite, s.pools.uploads.HasRoom
 	if brief {
 		hasRoom = s.pools.writes.HasRoom
 	}
 	if len(body) <= pressingWrite && !hasRoom(source) {
-		// A limit never queues among the warnings, so no number of them holds one up.
-		if p := s.priorityOf(open(body)); p == treaty.Warning || p == treaty.Limiting && s.pools.warnings.HasRoom(source) {
+		if batch, err := open(body); s.isPressing(source, batch, err) {
 			return s.pools.warnings.Enter(ctx, source)
 		}
 	}
@@ -131,6 +149,12 @@ func (s *Server) admitWrite(ctx context.Context, source string, body []byte, ope
 		s.pools.uploads.fit(len(m.Stores))
 	}
 	return s.pools.uploads.enter(ctx, source, int64(len(body)), func() time.Duration { return store.UploadRest(s.Store) })
+}
+
+// isPressing reports whether a batch goes among the warnings. A limit never queues there, so no number of them holds one up.
+func (s *Server) isPressing(source string, batch *intake.Reader, unreadable error) bool {
+	p := s.priorityOf(batch, unreadable)
+	return p == treaty.Warning || p == treaty.Limiting && s.pools.warnings.HasRoom(source)
 }
 
 // priorityOf returns the highest of a batch's reports.

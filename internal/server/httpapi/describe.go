@@ -144,7 +144,7 @@ func route[In, Out any](s *Server, pattern string, access Access, summary string
 				trailOf(ctx).reason = p.Detail
 				return nil, p
 			}
-			if patient, is := any(in).(patientRequest[Out]); !is || !patient.await(ctx, began, out) {
+			if patient, is := any(in).(patientRequest[Out]); !is || !patient.await(ctx, began, &out) {
 				return &body[Out]{out}, nil
 			}
 		}

@@ -35,6 +35,10 @@ func routeStream[In any](s *Server, pattern string, access Access, summary strin
 				return
 			}
 			trailOf(ctx).streamed = true
+			if err := s.Store.Budget.RoomToStream(); err != nil && slices.Equal(access.Roles, Readers.Roles) {
+				s.WriteError(w, err)
+				return
+			}
 			leave, err := admit(ctx, oneOf(s.pools.streams))
 			if err != nil {
 				s.WriteError(w, err)

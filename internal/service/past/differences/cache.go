@@ -27,14 +27,17 @@ const (
 	keptFor = 10 * time.Minute
 	// Those of a merge that goes on are found again for a first page, once they have been shown and are this old.
 	freshFor = 5 * time.Second
+	// abandonedAfter is how long work that has not begun outlasts the last request for it.
+	abandonedAfter = 10 * time.Second
 )
 
 // A changeCache compares partitions in the background, so that the work outlasts the request that asked for it.
 type changeCache struct {
-	limit   int
-	workers chan struct{}
+	limit int
 
 	mu      sync.Mutex
+	idle    int // the workers that may yet be started
+	line    []job
 	batches map[batchKey]*list.Element
 	used    *list.List // of *batch, the last used first
 	bytes   int
@@ -43,7 +46,7 @@ type changeCache struct {
 
 func newChangeCache(s *store.Store) changeCache {
 	// Half the cores, so that writes and short reads go on.
-	return changeCache{limit: int(s.Budget.Scale(cacheBytes)), workers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), batches: map[batchKey]*list.Element{}, used: list.New()}
+	return changeCache{limit: int(s.Budget.Scale(cacheBytes)), idle: max(1, runtime.GOMAXPROCS(0)/2), batches: map[batchKey]*list.Element{}, used: list.New()}
 }
 
 type batchKey struct {
@@ -64,9 +67,18 @@ type batch struct {
 	bytes int       // the cache's lock guards this and the rest
 	shown time.Time // when it first was
 	retry time.Time // when it may be made again, if it has failed
+
+	waiters int
+	left    time.Time // when the last of them did
 }
 
-// batch returns one that is being made or has been.
+// A job makes the batch of an element.
+type job struct {
+	*list.Element
+	run func()
+}
+
+// batch returns one that is being made or has been. The caller must leave it.
 func (s *Service) batch(ctx context.Context, shard store.Shard, w past.When, after Position, share int, afresh bool) *batch {
 	name := w
 	name.Stale, name.Moment = false, 0
@@ -82,19 +94,18 @@ func (s *Service) batch(ctx context.Context, shard store.Shard, w past.When, aft
 		old := afresh && w.At == checkpoints.EndOfTime && !b.shown.IsZero() && time.Since(b.shown) >= freshFor
 		if !old && (b.retry.IsZero() || time.Now().Before(b.retry)) {
 			c.used.MoveToFront(e)
+			b.waiters++
 			return b
 		}
 		c.remove(e)
 	}
-	b := &batch{batchKey: key, done: make(chan struct{})}
+	b := &batch{batchKey: key, done: make(chan struct{}), waiters: 1}
 	e := c.used.PushFront(b)
 	c.batches[key] = e
-	go func() {
+	c.start(job{e, func() {
 		defer close(b.done)
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), keptFor)
 		defer cancel()
-		c.workers <- struct{}{}
-		defer func() { <-c.workers }()
 		defer shard.Reserve(ctx)()
 		began := time.Now()
 		var all []Change
@@ -103,8 +114,46 @@ func (s *Service) batch(ctx context.Context, shard store.Shard, w past.When, aft
 			return err
 		})
 		c.fill(e, all, err, share, time.Since(began))
-	}()
+	}})
 	return b
+}
+
+// start takes the caller to hold the lock.
+func (c *changeCache) start(j job) {
+	if c.line = append(c.line, j); c.idle == 0 {
+		return
+	}
+	c.idle--
+	go func() {
+		for run := c.next(); run != nil; run = c.next() {
+			run()
+		}
+	}()
+}
+
+// next returns a worker's next job, or nil if it is to end. It forgets the batches that nobody has lately asked for.
+func (c *changeCache) next() func() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.line) > 0 {
+		j := c.line[0]
+		c.line[0], c.line = job{}, c.line[1:]
+		if b := j.Value.(*batch); b.waiters > 0 || c.batches[b.batchKey] == j.Element && time.Since(b.left) < abandonedAfter {
+			return j.run
+		} else if c.batches[b.batchKey] == j.Element {
+			c.remove(j.Element)
+		}
+	}
+	c.idle++
+	return nil
+}
+
+func (c *changeCache) leave(batches ...*batch) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, b := range batches {
+		b.waiters, b.left = b.waiters-1, time.Now()
+	}
 }
 
 func (c *changeCache) fill(e *list.Element, all []Change, err error, share int, took time.Duration) {
@@ -156,6 +205,17 @@ func (c *changeCache) empty() {
 	}
 }
 
+// shed forgets the changes of all but the periods that are being read or made.
+func (c *changeCache) shed() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, e := range c.batches {
+		if b := e.Value.(*batch); b.bytes > 0 && b.waiters == 0 && time.Since(b.left) >= abandonedAfter {
+			c.remove(e)
+		}
+	}
+}
+
 // ErrComparing means that some partitions are still being compared.
 var ErrComparing = errors.New("the pictures are still being compared")
 
@@ -171,7 +231,7 @@ type Selection struct {
 }
 
 // Changes visits the first of what each of some partitions' facts owe to all that a When leaves out, and counts all that pass.
-// If they are not all compared within some time, it visits none and fails with ErrComparing, and the work goes on. It returns how many are.
+// If they are not all compared within some time, it visits none and fails with ErrComparing, and the work goes on for as long as it is asked after. It returns how many are.
 func (s *Service) Changes(ctx context.Context, shards []store.Shard, w past.When, chosen Selection, patience time.Duration, counts *Counts, visit func(*Change)) (compared int, _ error) {
 	afresh := chosen.After == Position{}
 	if w.At == checkpoints.EndOfTime {
@@ -182,6 +242,7 @@ func (s *Service) Changes(ctx context.Context, shards []store.Shard, w past.When
 	for i, shard := range shards {
 		firsts[i] = s.batch(ctx, shard, w, Position{}, share, afresh)
 	}
+	defer s.changes.leave(firsts...)
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for _, b := range firsts {
@@ -199,7 +260,9 @@ func (s *Service) Changes(ctx context.Context, shards []store.Shard, w past.When
 			counts[kind] += b.counts[kind]
 		}
 		for rest := chosen; rest.take(s.changes.show(b), counts, visit) && b.more; {
-			if b = s.batch(ctx, shards[i], w, b.changes[len(b.changes)-1].Position, share, afresh); !b.await(ctx) {
+			b = s.batch(ctx, shards[i], w, b.changes[len(b.changes)-1].Position, share, afresh)
+			made := b.await(ctx)
+			if s.changes.leave(b); !made {
 				return 0, ctx.Err()
 			} else if b.err != nil {
 				return 0, b.err

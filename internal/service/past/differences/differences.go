@@ -30,6 +30,7 @@ type Service struct {
 // New returns the Service of a store that has yet to run, and has its past ask this one whether a merge changed anything.
 func New(s *store.Store, p *past.Service) *Service {
 	service := &Service{store: s, past: p, changes: newChangeCache(s)}
+	s.Budget.AddCache(service.changes.shed)
 	p.MayHaveChanged = service.mayHaveChanged
 	return service
 }
