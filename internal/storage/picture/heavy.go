@@ -12,6 +12,9 @@ import (
 // is judged alone, as the others of its group are. They see it abridged, whether or not it was fetched whole, so every read agrees.
 const heavyLoad = 1 << 20
 
+// relativeLoad stands for heavyLoad in an id that is said to be a part or a whole, since it is judged beside hundreds of others.
+const relativeLoad = heavyLoad / 16
+
 // loadOf returns the load of one fact's claims. It is the same on every replica, and leaves out rulings, which name all that they weighed.
 func loadOf(claims []run.Claim) int {
 	e := run.Entry{Claims: claims}
@@ -37,7 +40,16 @@ func abridged(claims []run.Claim) []run.Claim {
 }
 
 // Heavy reports whether the member is too large to be judged with others.
-func (m *Member) Heavy() bool { return m.Load > heavyLoad }
+func (m *Member) Heavy() bool {
+	return m.Load > heavyLoad || m.Load > relativeLoad && (m.Abridged || m.node.Heavy || slices.ContainsFunc(m.Links, namesRelative))
+}
+
+// namesRelative reports whether a standing statement on a link calls one end a part of the other, whatever the policy makes of it.
+func namesRelative(link run.Entry) bool {
+	return slices.ContainsFunc(run.PruneClaims(slices.Clone(link.Claims)), func(c run.Claim) bool {
+		return strings.HasPrefix(c.Value.Text, "part") || strings.HasPrefix(c.Value.Text, "whole")
+	})
+}
 
 // abridge gives a heavy member new Facts.
 func (m *Member) abridge() {

@@ -212,7 +212,7 @@ func (w *repacker) loadIfHeavy(m *Packed) int {
 			bytes += m.batch.loose[parts[i].loose-1].Load()
 		}
 	}
-	if w.claims = w.claims[:0]; m.load == 0 && bytes > heavyLoad/2 {
+	if w.claims = w.claims[:0]; m.load == 0 && bytes > relativeLoad/2 {
 		if w.unpack(&w.member, m); w.member.Heavy() {
 			return w.member.Load
 		}
