@@ -32,7 +32,10 @@ func (c *Worker) formerGrants(ctx context.Context, state *metadata.State) (caugh
 		return nil, err
 	}
 	for _, g := range open {
-		if word, isNew := rules.Vouch(g, home, state.Partners(), held.Spans); isNew && !slices.Contains(caughtUp, word) {
+		holders := slices.DeleteFunc(slices.Clone(state.Partners()), func(partner string) bool {
+			return state.Withholds(g.Origin, partner) || state.Withholds(partner, g.Origin)
+		})
+		if word, isNew := rules.Vouch(g, home, holders, held.Spans); isNew && !slices.Contains(caughtUp, word) {
 			caughtUp = append(caughtUp, word)
 		}
 	}

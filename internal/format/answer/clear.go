@@ -83,7 +83,7 @@ func (v *Verdict) sentenceOf(c Caveats, timed bool) string {
 	case c == Partial:
 		return " It is partial: some member does not share this kind of thing with this network."
 	case c == NotHeld:
-		return " It is partial: " + NotHeldNote + "."
+		return " It is partial: " + NotHeldNote + ". Any of theirs that count here may be out of date."
 	case c == Unsure:
 		return " More arrived at about that time, and is left out."
 	case c == OtherPolicy && v.Clear:

@@ -30,6 +30,7 @@ func (r *Rules) Lifted(origin, reader string) []Grant {
 //
 // If the grant is another's and home has caught up, that is a voucher: a grant to home whose digest also covers what it holds of the origin.
 // If it is home's own, that is the grant, once a partner's voucher covers the same.
+// A partner that never declined the kind has had to prove nothing, and may lag. So after a decline, each that takes every kind must have vouched.
 func (r *Rules) Vouch(g Grant, home string, partners []string, held []frontier.Span) (word Grant, isNew bool) {
 	words := append(r.setting(g.Origin, g.Kind).nonces(), "holding")
 	for _, span := range frontier.Of(held).Only(func(log frontier.Log) bool { return log.Origin == g.Origin && r.Access(log, Newcomer) == Given }).Spans() {
@@ -38,7 +39,11 @@ func (r *Rules) Vouch(g Grant, home string, partners []string, held []frontier.S
 	digest := digestOf(words)
 	voucher := func(by string) Grant { return Grant{Origin: g.Origin, Reader: by, Kind: g.Kind, Edits: digest} }
 	if g.Reader == home {
-		return g, slices.ContainsFunc(partners, func(by string) bool { return r.signed.CaughtUp[voucher(by)] })
+		vouches := func(by string) bool { return r.signed.CaughtUp[voucher(by)] }
+		mayHoldMore := func(by string) bool {
+			return !vouches(by) && len(r.Declined(by)) == 0 && !slices.Contains(r.Partial(g.Origin, by), g.Kind)
+		}
+		return g, slices.ContainsFunc(partners, vouches) && (r.takenUp[home][g.Kind] == nil || !slices.ContainsFunc(partners, mayHoldMore))
 	}
 	return voucher(home), !r.signed.CaughtUp[voucher(home)] && !slices.Contains(r.Partial(g.Origin, home), g.Kind)
 }
