@@ -37,9 +37,10 @@ func (v *Verifier) Admit(partner string, from rpc.Endpoint, blocks []block.Block
 
 // AdmitPastAccount is Admit for blocks that have been allowed past their origin's full account.
 func (v *Verifier) AdmitPastAccount(partner string, from rpc.Endpoint, blocks []block.Block) error {
-	return v.admit(partner, from, blocks, func(string) error { return nil }, func() {})
+	return v.admit(partner, from, blocks, nil, func() {})
 }
 
+// admit is given no accountOpen for blocks that pass their account.
 func (v *Verifier) admit(partner string, from rpc.Endpoint, blocks []block.Block, accountOpen func(origin string) error, done func()) error {
 	var users sync.WaitGroup
 	defer func() { go func() { users.Wait(); done() }() }()
@@ -55,9 +56,12 @@ func (v *Verifier) admit(partner string, from rpc.Endpoint, blocks []block.Block
 			b.Positions = nil
 		}
 	}
+	if accountOpen == nil {
+		return errors.Join(err, v.admitChecked(partner, from, checksOf(blocks), Consignment{}, v.Keeper.AdmitPastAccount, &users))
+	}
 	groups, rest := divideIntoPasses(blocks)
 	wait := v.admitInPasses(partner, from, groups, &users)
-	return errors.Join(err, v.admitChecked(partner, from, checksOf(rest), Consignment{}, &users), wait())
+	return errors.Join(err, v.admitChecked(partner, from, checksOf(rest), Consignment{}, v.Keeper.Admit, &users), wait())
 }
 
 // screen refuses a block from a link that is not to be unpacked at all.
@@ -70,6 +74,9 @@ func (v *Verifier) screen(from rpc.Endpoint, b block.Block, accountOpen func(ori
 	}
 	if origin := b.Span.Log.Origin; v.Board.State().Paused(origin) {
 		return fmt.Errorf("%w: %s has paused %s", rpc.ErrUnavailable, v.home, origin)
+	}
+	if accountOpen == nil {
+		return nil
 	}
 	return accountOpen(b.Span.Log.Origin)
 }
@@ -92,14 +99,14 @@ func blocksOf(checks []*block.Check) []block.Block {
 
 // admitChecked finishes some checks, and stores the good blocks. Their reduction, if
 // there is one, goes along only if all of them are good and can be stored together.
-func (v *Verifier) admitChecked(partner string, from rpc.Endpoint, checks []*block.Check, reduced Consignment, users *sync.WaitGroup) error {
+func (v *Verifier) admitChecked(partner string, from rpc.Endpoint, checks []*block.Check, reduced Consignment, admitStamps stampCheck, users *sync.WaitGroup) error {
 	var reseals map[frontier.Span]*block.Seal
 	if from.Transport != nil {
 		reseals = v.askReseals(blocksOf(checks))
 	}
 	// Vetting may wait for the sender, so it is over before any span is claimed.
 	vetted, err := sift(v, partner, checks, func(c *block.Check) error {
-		if err := v.Vet(from, c, reseals[c.Block.Span]); err != nil {
+		if err := v.vet(from, c, reseals[c.Block.Span], admitStamps); err != nil {
 			if errors.Is(err, ErrUnvouched) && c.Block.Span.Log.Origin == v.home {
 				v.CheckUnvouched(c.Block)
 			}
@@ -148,6 +155,13 @@ func sift[Block any](v *Verifier, partner string, blocks []Block, test func(Bloc
 
 // Vet checks that a block is what its origin signed, and is not post-dated.
 func (v *Verifier) Vet(from rpc.Endpoint, c *block.Check, reseal *block.Seal) error {
+	return v.vet(from, c, reseal, v.Keeper.Admit)
+}
+
+// A stampCheck is the Keeper's Admit or AdmitPastAccount.
+type stampCheck func(context.Context, *block.Block, map[record.Era]int32) error
+
+func (v *Verifier) vet(from rpc.Endpoint, c *block.Check, reseal *block.Seal, admitStamps stampCheck) error {
 	ctx, cancel := context.WithTimeout(v.ctx, time.Minute)
 	defer cancel()
 	b := c.Block
@@ -164,7 +178,7 @@ func (v *Verifier) Vet(from rpc.Endpoint, c *block.Check, reseal *block.Seal) er
 		b.Treaty = 0
 		return nil
 	}
-	if err := v.Keeper.Admit(ctx, b, newest); err != nil {
+	if err := admitStamps(ctx, b, newest); err != nil {
 		return fmt.Errorf("check the stamps of %s: %w", b.Span, err)
 	}
 	if treaty := v.Board.State().Treaty(); treaty != nil {

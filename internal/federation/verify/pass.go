@@ -161,7 +161,7 @@ func (v *Verifier) admitInPass(partner string, from rpc.Endpoint, blocks []block
 	checks := checksOf(p.blocks)
 	reduction, _ := v.Ledger.Reduce(checks) // with none, each block is verified by itself, which says what is wrong
 	done()
-	p.err = v.admitChecked(partner, from, checks, Consignment{Reduction: reduction, Took: time.Since(began)}, &p.users)
+	p.err = v.admitChecked(partner, from, checks, Consignment{Reduction: reduction, Took: time.Since(began)}, v.Keeper.Admit, &p.users)
 	return p
 }
 
