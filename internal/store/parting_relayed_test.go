@@ -8,6 +8,7 @@ import (
 
 	"example.org/entente/internal/federation/pull"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/testkit/knownissue"
 )
 
 func TestASpokeDoesNotWaitForAnotherThatHasLeft(t *testing.T) {
@@ -30,5 +31,6 @@ func TestASpokeDoesNotWaitForAnotherThatHasLeft(t *testing.T) {
 			}
 			return nil
 		})
+		knownissue.Shows(w.T, "leaver-waits-for-unlinked-members", leaver.state().AwaitsLastReports(county.name), "its parting with the county is open")
 	})
 }

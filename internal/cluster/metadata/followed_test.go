@@ -9,6 +9,7 @@ import (
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/tool/admin"
 )
 
@@ -136,6 +137,7 @@ func TestAFounderThatGoesOnAloneIsToldWhomItLosesAndCanAdmitThemAgain(t *testing
 	if !slices.Equal(unkept(), []string{"gulf"}) {
 		t.Errorf("it is told that it loses %v", unkept())
 	}
+	knownissue.Shows(t, "lone-founder-loses-its-newcomers", len(a.State.Partners()) == 0, "the founder has no partner")
 	enter(gulf, a)
 	wantPartners(t, gulf, "a")
 	if wantPartners(t, a, "gulf"); len(unkept()) > 0 {
