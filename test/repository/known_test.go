@@ -109,3 +109,30 @@ func TestTheReferenceOfKnownIssuesIsCurrent(t *testing.T) {
 	}
 	reference.Check(t, "known-issues.md", page.String())
 }
+
+// The README has what can be lost, be wrong or get out in full, and the first sentence of each other issue.
+func TestTheReferenceOfKnownIssuesInTheREADMEIsCurrent(t *testing.T) {
+	const inFull, inSight = 2, 3 // of the classes
+	var text strings.Builder
+	text.WriteString("[The full list](docs/reference/known-issues.md) says what to do about each.\n")
+	issues := knownIssues(t)
+	for i, class := range issueClasses {
+		var lines strings.Builder
+		for _, file := range slices.Sorted(maps.Keys(issues)) {
+			if path.Dir(file) != issuesFolder+class.folder {
+				continue
+			}
+			seen, _, _ := strings.Cut(strings.ReplaceAll(strings.Join(strings.Fields(issues[file]), " "), "](../../../", "]("), remedy)
+			if first, _, cut := strings.Cut(seen, ". "); cut && i >= inFull {
+				seen = first + "."
+			}
+			lines.WriteString("- `" + baseName(file) + "`: " + seen + "\n")
+		}
+		if i < inSight {
+			text.WriteString("\n### " + class.heading + "\n\n" + lines.String())
+		} else {
+			text.WriteString("\n<details><summary>" + class.heading + "</summary>\n\n" + lines.String() + "\n</details>\n")
+		}
+	}
+	reference.CheckEnd(t, "README.md", "## Known issues", text.String())
+}

@@ -80,6 +80,8 @@ function Choose({ follow }: Pick<Follower, "follow">) {
 
 function changeOf(f: Alert) {
   if (f.outside) return "Now outside your area";
+  if (f.unlisted) return "May be a hazard";
+  if (!f.hazard && (f.rank || f.value === null)) return "No longer shown as a hazard, and not known to be safe";
   if (f.n === 0) return `${f.hazard ? "Hazard stands" : "Hazard is over"}; may be old news`;
   return f.hazard ? "Hazard began" : "Hazard ended";
 }
