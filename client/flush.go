@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/model/homeonly"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 )
@@ -87,6 +88,9 @@ type lane struct {
 	// behind has the things of the entries that it has left, and whether one of those may be home-only.
 	behind map[string]bool
 	facts  map[voice]bool // of the small ones among them
+	// secrets are those of them that are home-only or may become so, and marked says that one is.
+	secrets map[number]bool
+	marked  bool
 }
 
 // A voice is one witness's reports on a fact, in one boot.
@@ -102,23 +106,45 @@ func leans(e *Entry) bool {
 	return e.Withdrawn || e.Repeats != nil || e.Ruling != nil || e.Bulletin != "" || len(e.Cites) > 0
 }
 
+// speaks reports whether a store may keep an entry at home for what it says of other reports.
+func speaks(e *Entry) bool {
+	return leans(e) || homeonly.IDsIn(e.Note) != nil || homeonly.IDsIn(e.Value.Text) != nil
+}
+
+// A number is how one entry names another that is unsent, on any thing. Only a store can give a home-only report its id.
+type number struct {
+	boot string
+	seq  uint64
+}
+
+func (l *lane) isNamedBy(e *Entry) bool {
+	return e.Repeats != nil && l.secrets[number{e.Repeats.Boot, e.Repeats.Seq}] ||
+		len(e.Cites) > 0 && slices.ContainsFunc(record.References(e.Cites), func(r record.Reference) bool { return l.secrets[number{r.Boot, r.Seq}] })
+}
+
 func (l *lane) leave(e *Entry) {
 	if l.behind == nil {
-		l.behind, l.facts = map[string]bool{}, map[voice]bool{}
+		l.behind, l.facts, l.secrets = map[string]bool{}, map[voice]bool{}, map[number]bool{}
 	}
 	if sizeOf(e) <= smallBytes && !l.mayKeepHome(e) { // or it may be waiting for a heavy one
 		l.facts[voiceOf(e)] = true
 	}
 	thing := record.FoldThing(e.Thing)
 	l.behind[thing] = l.behind[thing] || e.HomeOnly || leans(e) && !e.Withdrawn
+	if l.marked = l.marked || e.HomeOnly; e.HomeOnly || speaks(e) {
+		l.secrets[number{e.Boot, e.Seq}] = true
+	}
 }
 
 // mustFollow reports whether an entry would overtake one that it corrects, or that decides if it may leave the network.
 func (l *lane) mustFollow(e *Entry) bool { return l.facts[voiceOf(e)] || l.mayKeepHome(e) }
 
 func (l *lane) mayKeepHome(e *Entry) bool {
-	if l.behind == nil || !leans(e) {
+	switch {
+	case l.behind == nil || !leans(e):
 		return false
+	case l.isNamedBy(e), l.marked && e.Bulletin != "" && !e.Withdrawn: // a bulletin may have been told under a linked id
+		return true
 	}
 	secret, left := l.behind[record.FoldThing(e.Thing)]
 	return secret || left && e.Withdrawn

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"example.org/entente/internal/model/homeonly"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
 )
@@ -103,13 +102,13 @@ func (f *flush) findPressing(terms *treaty.Treaty) (warnings, limits map[fact]ui
 func (f *flush) overtakers(last map[fact]uint64, end uint64) (places []uint64, _ error) {
 	secret := false
 	_, err := f.each(0, end, func(e *Entry, place uint64) {
-		of, speaks := factOf(e), leans(e) || homeonly.IDsIn(e.Note) != nil || homeonly.IDsIn(e.Value.Text) != nil
-		if place <= last[of] && !heavy(e) && !f.retried.has(e) && (!speaks || !secret) {
+		of := factOf(e)
+		if place <= last[of] && !heavy(e) && !f.retried.has(e) && (!secret || !speaks(e)) {
 			places = append(places, place)
 			return
 		}
 		delete(last, of)
-		secret = secret || e.HomeOnly || speaks
+		secret = secret || e.HomeOnly || speaks(e)
 	})
 	return places, err
 }

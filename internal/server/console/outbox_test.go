@@ -53,6 +53,9 @@ func TestNoReportHoldsUpTheJavaScriptClientsOthers(t *testing.T) {
 	story("nothing overtakes the report that keeps it at home", putOffHomeOnly, `await close("shelter/7", {home_only: true}); await flush();
 		for (const thing of ["shelter/7", "Shelter/ 007", "shelter/8"]) await box.report({thing, attribute: "status", withdrawn: true});
 		await close("shelter/7", {bulletin: "urn:bulletin:1"}); await flush()`, "waiting shelter/7,waiting shelter/7,waiting Shelter/ 007,waiting shelter/7")
+	story("nor what cites it on another thing", putOffHomeOnly, `await close("dam/3", {home_only: true}); await flush();
+		const [{seq}] = await box.reports();
+		await close("road/7", {cites: {network: "norvale", source: "crew", boot: "b", seq}}); await close("road/8"); await flush()`, "waiting dam/3,waiting road/7")
 	story("a report that must wait is no change", putOffHomeOnly, `await close("shelter/9", {home_only: true});
 		let changed; box.addEventListener("change", () => changed = true);
 		await flush(); if (changed) return "a page would flush again at once"`, "waiting shelter/9")

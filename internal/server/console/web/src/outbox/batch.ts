@@ -28,6 +28,10 @@ export const isHeavy = (report: Stored) => sizeOf(report) > mostBytes;
 /** Reports whether a store reads an observation in the light of earlier ones on its thing. */
 const leans = (observation: Observation) => Object.entries({ ...observation }).some(([name, given]) => given && ["withdrawn", "repeats", "ruling", "bulletin", "cites"].includes(name));
 
+/** Returns the numbers of the reports that an observation repeats or cites, on any thing. Those of other boots only make it go in order. */
+const numbersIn = (observation: Observation) =>
+  Object.entries({ ...observation }).flatMap(([name, given]) => (["repeats", "cites"].includes(name) ? [given].flat() : [])).map((named) => (named as { seq?: number } | undefined)?.seq);
+
 /** Is the same for any two ids that a store may take for one. Two that are wrongly taken so are only sent in order. */
 const thingOf = ({ observation }: Stored) =>
   String(observation?.thing).normalize("NFKD").toLowerCase().toUpperCase().replace(/[^\p{L}\p{N}]|[0\p{Lm}\p{Default_Ignorable_Code_Point}]/gu, "");
@@ -35,10 +39,15 @@ const thingOf = ({ observation }: Stored) =>
 /** Leaves out each report that must wait for an earlier one, which decides whether it may leave the network. */
 function freeToGo(waiting: Stored[]) {
   const earlier = new Map<string, boolean>(); // whether one of a thing's reports may be home-only
+  const secrets = new Set<number | undefined>(); // the numbers of all those
+  let marked = false; // whether one of them is, so that its bulletin may be told again under a linked id
   return waiting.filter((report) => {
     const o = { ...report.observation }, thing = thingOf(report), secret = earlier.get(thing);
     earlier.set(thing, !!secret || !!o.home_only || (leans(o) && !o.withdrawn));
-    return secret === undefined || !leans(o) || !(secret || o.withdrawn);
+    const waits = numbersIn(o).some((seq) => secrets.has(seq)) || (marked && "bulletin" in o && !!o.bulletin && !o.withdrawn);
+    marked ||= !!o.home_only;
+    if (o.home_only || leans(o) || /[0-9a-f]{32}/i.test([o.note, o.value].join())) secrets.add(report.seq);
+    return !waits && (secret === undefined || !leans(o) || !(secret || o.withdrawn));
   });
 }
 
