@@ -33,6 +33,7 @@ type message struct {
 	number    uint64
 	says      func(draft) any // gives its body
 	losses    string          // the network's, when it was composed
+	restricts string          // the kinds that were restricted before its facts were read
 	id        string          // a digest, so that one id has one body
 	body      []byte
 	draft     draft

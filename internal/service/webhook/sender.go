@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -122,6 +123,10 @@ func (s *sender) step(ctx context.Context) (wait time.Duration, err error) {
 		if c, err := s.service.hooks(ctx); err != nil || c.Hooks[s.hook.Name] != s.hook {
 			return lookEvery, err
 		}
+		if !s.hook.HomeOnly && s.pending.restricts != s.restrictions() {
+			s.pending = nil // it may name what must now stay at home, and the next look finds the rest again
+			return 0, nil
+		}
 		retryAfter, err := post(ctx, s.service.outside, s.hook, s.pending)
 		if errors.Is(err, errTooLarge) {
 			if s.pending = nil; s.halvings < maxHalvings {
@@ -150,6 +155,17 @@ func (s *sender) step(ctx context.Context) (wait time.Duration, err error) {
 	return time.Duration(s.hook.EverySeconds) * time.Second, nil
 }
 
+// restrictions names the kinds that each network keeps from some members.
+func (s *sender) restrictions() (all string) {
+	state := s.service.store.Board.State()
+	for _, network := range state.Networks() {
+		if kinds := state.Sharing().Restricted(network.Network); len(kinds) > 0 {
+			all += fmt.Sprintf("%q%q", network.Network, kinds)
+		}
+	}
+	return all
+}
+
 // catchUp reads the account, and drops the pending message if another has taken its
 // number. It may have arrived after that one, so it leaves in doubt what it contradicts.
 func (s *sender) catchUp(ctx context.Context) error {
@@ -171,7 +187,7 @@ func (s *sender) catchUp(ctx context.Context) error {
 
 // look returns the next message, which it has recorded as meant, or nil if there is no news.
 func (s *sender) look(ctx context.Context) (*message, error) {
-	began := time.Now()
+	began, restricts := time.Now(), s.restrictions()
 	queue, err := s.service.watched(ctx, s.hook)
 	if err != nil {
 		return nil, err
@@ -204,6 +220,6 @@ func (s *sender) look(ctx context.Context) (*message, error) {
 	if err != nil || a.sent != sent {
 		return nil, err
 	}
-	m.looked = began
+	m.looked, m.restricts = began, restricts
 	return m, nil
 }
