@@ -65,6 +65,9 @@ func (c *signOnSetCmd) Run(ctx context.Context) error {
 			}
 		}
 		said := fmt.Sprintf("People now sign in through %s. Register each console's address there as a redirect URI, with its last slash.", table.Issuer)
+		if before := metadata.SignOn(n.State); before != nil && before.Issuer == table.Issuer && before.ClientID != table.ClientID {
+			said += "\nWarning: client_id has changed. A provider that gives each client its own subject for a person, such as Entra ID or AD FS, now makes everybody a new person, who needs a rename."
+		}
 		return said, n.Add(metadata.NewSignOn(n.State, n.Root, table))
 	})
 }
@@ -85,7 +88,10 @@ func (*signOnShowCmd) Help() string { return "Examples:\n\n  entente sign-on sho
 func (c *signOnShowCmd) Run(ctx context.Context) error {
 	return c.read(ctx, func(s *admin.Session) error {
 		table := metadata.SignOn(s.State)
-		if table == nil {
+		if doubt := metadata.SignOnDoubt(s.State); doubt != "" {
+			fmt.Printf("Sign-on is off, since %s. Sign the right table with 'entente sign-on set'.\n", doubt)
+			return nil
+		} else if table == nil {
 			fmt.Println("Sign-on is off.")
 			return nil
 		}

@@ -76,6 +76,8 @@ func (s signOnRoutes) tableFor(ctx context.Context, address string, in apitypes.
 	t := metadata.SignOn(s.Board.State())
 	if t == nil {
 		return nil, problem(http.StatusNotFound, "this network has no sign-on; ask an operator for a token")
+	} else if err := s.Store.Losses.KnowsRevocations(); err != nil { // or its newest table
+		return nil, err
 	} else if err := signon.CheckURL(in.Redirect); err != nil {
 		return nil, problem(http.StatusBadRequest, "redirect_uri: %v", err)
 	}

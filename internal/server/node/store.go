@@ -36,8 +36,16 @@ import (
 var (
 	alarmRivalTreaties = alarm.Declare("rival_treaties", alarm.Ticket)
 	alarmFolderRefuses = alarm.Declare("folder_refuses", alarm.Ticket)
+	alarmSignOnOff     = alarm.Declare("sign_on_off", alarm.Ticket)
 	alarmMemoryShort   = alarm.Declare("memory_short", alarm.Page)
 )
+
+func (n *Node) signOnAlarms() map[string]string {
+	if doubt := metadata.SignOnDoubt(n.Board.State()); doubt != "" {
+		return map[string]string{"table": "Nobody can sign in: " + doubt + ". Run 'entente sign-on set' with the right table, or 'entente sign-on off'."}
+	}
+	return nil
+}
 
 func (n *Node) treatyAlarms() map[string]string {
 	if found := n.Board.State().Alarms(); len(found) > 0 {
@@ -111,6 +119,7 @@ func (n *Node) openStore(c Config) (err error) {
 	n.Alarms.Watch(timekeeper.AlarmLostTime, n.Keeper.LostTimeAlarms)
 	n.Alarms.Watch(backup.AlarmOld, backup.AgeAlarms(n.Board.State))
 	n.Alarms.Watch(alarmRivalTreaties, n.treatyAlarms)
+	n.Alarms.Watch(alarmSignOnOff, n.signOnAlarms)
 	n.Alarms.Watch(alarmMemoryShort, func() map[string]string {
 		if err := c.Budget.Room(); err != nil {
 			return map[string]string{"memory": fmt.Sprintf("this store takes no writes or imports (%v). If that lasts, raise --memory or add stores.", err)}

@@ -194,7 +194,7 @@ func (n *Network) rotate(recovery []trust.PublicKey, more []byte) (err error) {
 		return err
 	}
 	n.State, _ = n.State.Add(n.running...) // what the rotation has kept after all; the rest is left out as in Fetch
-	return n.Add()
+	return n.Add(metadata.SuspendSignOn(n.State, root)...)
 }
 
 // Rekey gives a node a new key. Its old ones work until Retire. If its folder is not here, it gets a new one.
