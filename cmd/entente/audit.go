@@ -54,7 +54,7 @@ func (c *auditCmd) Run(ctx context.Context) error {
 	var entries []client.AuditEntry
 	var missing []error
 	config, _ := c.config() // connect has checked it
-	for _, url := range stores.URLs {
+	for _, url := range slices.Concat(stores.URLs, stores.Left) {
 		config.URLs = []string{url}
 		store, err := client.New(config)
 		if err == nil {

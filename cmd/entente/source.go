@@ -68,6 +68,9 @@ func (c *sourceEnrolCmd) Validate() error {
 func (c *sourceEnrolCmd) Run(ctx context.Context) error {
 	return c.operate(func(api *client.Client) error {
 		token, err := api.Enrol(ctx, client.Enrolment{Name: c.Name, Authority: c.Authority, Level: c.Level, Role: c.Role, Unmapped: c.Unmapped, Lasts: int64(math.Ceil(c.For.Seconds()))})
+		if trust.ClaimsOf(token).ReportsOnly {
+			fmt.Fprintln(os.Stderr, "That name is a person's, so this token can only report. It reads no facts, and makes no rulings.")
+		}
 		if err == nil {
 			fmt.Println(terminal.Text(token))
 		}

@@ -44,6 +44,7 @@ type Published struct {
 type Stores struct {
 	Network string   `json:"network"`
 	URLs    []string `json:"urls"`
+	Left    []string `json:"left,omitempty" doc:"The stores that have left the map, and whose keys are not retired yet. Ask them only for their audit logs."`
 }
 
 // Alarms is the alarms of all of a network's nodes, the pages first.

@@ -28,6 +28,7 @@ const MaxClaim = 256
 
 const (
 	tokenPrefix = "ent1_"
+	reportsOnly = " reports only" // follows the deadline
 	maxToken    = 2048
 	// maxVerified bounds a TokenChecker's memory, at about 70 MB.
 	maxVerified = 1 << 21
@@ -51,6 +52,8 @@ type Claims struct {
 	Name             string
 	Authority, Level string // required of a source
 	Ends             Deadline
+	// ReportsOnly marks a token that an operator has had in a person's name, for the reports that wait. It needs a deadline.
+	ReportsOnly bool
 }
 
 // A Deadline is a moment on the network's own timeline. The zero Deadline never comes.
@@ -100,6 +103,9 @@ func (k *keyholder) SerialToken(c Claims, serial string) (string, error) {
 	signed := fmt.Appendf(nil, "%s%s\n%s\n%s\n%s", k.id[:], c.Role, c.Name, c.Authority, c.Level)
 	if c.Ends != (Deadline{}) {
 		signed = fmt.Appendf(signed, "\n%s\n%d %d", serial, c.Ends.Era, c.Ends.MS)
+		if c.ReportsOnly {
+			signed = append(signed, reportsOnly...)
+		}
 	} else if serial != "" {
 		signed = fmt.Appendf(signed, "\n%s", serial)
 	}
@@ -122,7 +128,7 @@ func readClaims(raw []byte) (c Claims, serial string) {
 		*field, serial, _ = strings.Cut(serial, "\n")
 	}
 	serial, ends, expires := strings.Cut(serial, "\n")
-	if expires {
+	if ends, c.ReportsOnly = strings.CutSuffix(ends, reportsOnly); expires {
 		if _, err := fmt.Sscanf(ends, "%d %d", &c.Ends.Era, &c.Ends.MS); err != nil {
 			c.Ends = Deadline{Era: 1} // long ago
 		}

@@ -227,7 +227,7 @@ func TestToken(t *testing.T) {
 		}
 	}
 	long := strings.Repeat("x", MaxClaim)
-	if _, err := checker.Check(must(root.Token(Claims{RoleOperator, long, long, long, Deadline{}})), keys); err != nil {
+	if _, err := checker.Check(must(root.Token(Claims{RoleOperator, long, long, long, Deadline{}, false})), keys); err != nil {
 		t.Errorf("the longest token: %v", err)
 	}
 }
@@ -248,7 +248,7 @@ func FuzzToken(f *testing.F) {
 		if got, err := checker.Check(token, keys); err == nil && must(root.Token(got)) != token {
 			t.Fatalf("accepted %q, which was never minted", token)
 		}
-		claims := Claims{RoleSource, name, authority, "officer", Deadline{}}
+		claims := Claims{RoleSource, name, authority, "officer", Deadline{}, false}
 		if minted, err := root.Token(claims); err == nil && must(checker.Check(minted, keys)) != claims {
 			t.Fatalf("%+v came back changed", claims)
 		}
@@ -274,7 +274,7 @@ func BenchmarkToken(b *testing.B) {
 	keys, tokens := fixedKeys{root.PublicKey()}, make([]string, 20_000)
 	var checker TokenChecker
 	for i := range tokens {
-		tokens[i] = must(root.Token(Claims{RoleSource, fmt.Sprint("crew-", i), "County Roads", "officer", Deadline{}}))
+		tokens[i] = must(root.Token(Claims{RoleSource, fmt.Sprint("crew-", i), "County Roads", "officer", Deadline{}, false}))
 		must(checker.Check(tokens[i], keys))
 	}
 	b.Run("first", func(b *testing.B) {

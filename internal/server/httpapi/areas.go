@@ -54,6 +54,8 @@ func (s *Server) loadAreas(ctx context.Context, in *areasFile) (out answer.Areas
 	for _, a := range loaded {
 		out.Areas = append(out.Areas, a.Area)
 	}
+	verb := map[bool]string{false: "load", true: "replace all with"}[in.Replace]
+	trailOf(ctx).subjects = subjectsAfter(verb, in.DryRun, out.Areas, func(a answer.Area) string { return a.Name })
 	if in.DryRun {
 		return out, nil
 	}

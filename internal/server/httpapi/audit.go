@@ -13,7 +13,9 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/apitypes"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/trust"
 )
 
@@ -31,6 +33,7 @@ type trail struct {
 	subjects []string
 	reason   string
 	streamed bool
+	ruled    bool // it has a ruling, which is an act whoever sends it and by whichever route
 }
 
 func trailOf(ctx context.Context) *trail {
@@ -73,7 +76,42 @@ func subjectsOf(request any) (subjects []string) {
 	case *body[apitypes.FeedName]:
 		return []string{clipped(in.Body.Feed)}
 	case *body[apitypes.Decision]:
-		return []string{clipped(in.Body.Thing + " " + in.Body.Attribute)}
+		return []string{factSubject(in.Body.Thing, in.Body.Attribute)}
+	case *body[apitypes.Acknowledgement]:
+		return []string{factSubject(in.Body.Thing, in.Body.Attribute)}
+	case *body[answer.Load]:
+		return []string{clipped(in.Body.Feed)}
+	case *body[apitypes.Bulk]:
+		verb := map[bool]string{false: "rule", true: "undo"}[in.Body.Undo]
+		return subjectsAfter(verb, in.Body.DryRun, in.Body.Rulings, func(e apitypes.BulkEntry) string { return factSubject(e.Thing, e.Attribute) })
+	case *body[apitypes.Assign]:
+		return subjectsAfter(in.Body.Action, false, in.Body.Entries, func(e apitypes.AssignEntry) string { return factSubject(e.Thing, e.Attribute) })
+	case *body[apitypes.Statement]:
+		return subjectsAfter(in.Body.Say, in.Body.DryRun, in.Body.Pairs, func(pair []string) string { return strings.Join(pair[:min(len(pair), 2)], " ") })
+	case *body[apitypes.AreaNames]:
+		return subjectsAfter("remove", false, in.Body.Names, func(name string) string { return name })
+	case *body[apitypes.Release]:
+		return subjectsAfter("release", false, in.Body.IDs, record.ID.String)
+	}
+	return subjects
+}
+
+func factSubject(thing, attribute string) string { return clipped(thing + " " + attribute) }
+
+// mostSubjects bounds a line of the log.
+const mostSubjects = 1000
+
+// subjectsAfter says what is done, and then to which of many things.
+func subjectsAfter[T any](verb string, dryRun bool, all []T, name func(T) string) []string {
+	subjects := []string{clipped(verb)}
+	if dryRun {
+		subjects[0] += " (dry run)"
+	}
+	for _, one := range all[:min(len(all), mostSubjects)] {
+		subjects = append(subjects, clipped(name(one)))
+	}
+	if len(all) > mostSubjects {
+		subjects = append(subjects, fmt.Sprintf("and %d more", len(all)-mostSubjects))
 	}
 	return subjects
 }
@@ -100,9 +138,11 @@ func (s *Server) auditKind(pattern string, status int, t *trail) string {
 	case status == http.StatusUnauthorized || status == http.StatusForbidden,
 		access.Open && !access.ReadOnly && (status == http.StatusNotFound || status == http.StatusConflict):
 		return auditRefusal
+	case t.ruled:
+		return auditAct
 	case !declared && !strings.HasPrefix(pattern, "GET /ogc") || t.caller.Name == "" || pattern == "POST /v1/observations" || pattern == "POST /v1/feeds":
 		return ""
-	case declared && !access.ReadOnly && (!machine || access.Open):
+	case declared && !access.ReadOnly && (!machine || access.Open || pattern == "POST /v1/rulings" || pattern == "POST /v1/same"):
 		return auditAct
 	case status >= http.StatusBadRequest:
 		return ""

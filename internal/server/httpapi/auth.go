@@ -110,6 +110,9 @@ func (s *Server) authorize(w http.ResponseWriter, r *http.Request, access Access
 	if !slices.Contains(access.Roles, claims.Role) {
 		return claims, problem(http.StatusForbidden, "Authorization: this needs the token of a %s, not of a %s", strings.Join(access.Roles, " or "), claims.Role)
 	}
+	if claims.ReportsOnly && !access.ReadOnly && r.Pattern != "POST /v1/observations" {
+		return claims, problem(http.StatusForbidden, "Authorization: %s", reportsOnly)
+	}
 	if behind != nil && access.needsLease(r) {
 		return claims, problem(http.StatusServiceUnavailable, "%v", behind)
 	} else if behind != nil && access.Unleased == OwnView {

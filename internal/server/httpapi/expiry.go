@@ -10,6 +10,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/service/enrolment"
 )
 
 var (
@@ -22,7 +23,7 @@ func (s *Server) checkToken(token string) (trust.Claims, error) {
 	c, err := s.Board.CheckToken(token)
 	if err != nil || c.Ends == (trust.Deadline{}) {
 		return c, err
-	} else if s.timeLeft(c.Ends) <= 0 {
+	} else if s.timeLeft(token, c.Ends) <= 0 {
 		return trust.Claims{}, errExpired
 	}
 	// An operator who has signed on is enrolled, and is shut out as any other. Its deputy ends with it.
@@ -35,15 +36,23 @@ func (s *Server) checkToken(token string) (trust.Claims, error) {
 }
 
 // timeLeft needs no majority. It counts no time while every store was off, so a power cut signs nobody out.
-// Only where the network's time cannot be related to the deadline does it go by wall clocks.
-func (s *Server) timeLeft(d trust.Deadline) time.Duration {
+// It goes by wall clocks where the network's time cannot be related to the deadline. After a loss it
+// takes the sooner of the two, since the network's time then goes on from that of a backup or a snapshot.
+func (s *Server) timeLeft(token string, d trust.Deadline) time.Duration {
 	issuer := timeline.EraKey{Network: s.Identity.Network, Era: record.Era(d.Era)}
+	ends := issuer.Era.Label(time.Duration(d.MS) * time.Millisecond)
 	if now, known := s.Keeper.ExactEstimate(); known {
 		if reached, related := s.Keeper.Order().Floor(now.EraKey, now.MS, issuer); related {
-			return time.Duration(d.MS-reached) * time.Millisecond
+			left := time.Duration(d.MS-reached) * time.Millisecond
+			if losses := s.Board.State().Losses(); now.EraKey != issuer && len(losses) > 0 {
+				if lag, older := enrolment.IssuedBefore(token, losses); older {
+					return min(left, time.Until(ends.Add(lag)))
+				}
+			}
+			return left
 		}
 	}
-	return time.Until(issuer.Era.Label(time.Duration(d.MS) * time.Millisecond))
+	return time.Until(ends)
 }
 
 // deadline returns the moment at which so long will have passed.
@@ -53,11 +62,11 @@ func (s *Server) deadline(ctx context.Context, after time.Duration) (trust.Deadl
 }
 
 // secondsLeft returns nil for a token that never expires.
-func (s *Server) secondsLeft(c trust.Claims) *int64 {
+func (s *Server) secondsLeft(ctx context.Context, c trust.Claims) *int64 {
 	if c.Ends == (trust.Deadline{}) {
 		return nil
 	}
-	return new(int64(s.timeLeft(c.Ends) / time.Second))
+	return new(int64(s.timeLeft(ctx.Value(tokenKey{}).(string), c.Ends) / time.Second))
 }
 
 // limit gives each of some enrolments its deadline. An operator's deputy ends with the operator's own token.

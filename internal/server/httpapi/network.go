@@ -13,6 +13,7 @@ import (
 	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/platform/alarm"
+	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/store"
 )
 
@@ -62,9 +63,17 @@ func (s *Server) ready(ctx context.Context, _ *struct{}) (Health, error) {
 
 func (s *Server) stores(context.Context, *struct{}) (apitypes.Stores, error) {
 	out := apitypes.Stores{Network: s.Identity.Network, URLs: []string{}}
-	if m := s.Board.State().Map(out.Network); m != nil {
+	state := s.Board.State()
+	if m := state.Map(out.Network); m != nil {
 		for _, node := range m.Stores {
 			out.URLs = append(out.URLs, node.URL)
+		}
+	}
+	for _, key := range state.Keys() {
+		if m := state.LastMapWith(key.Node); m != nil && !key.Retired && key.Role == trust.RoleStore {
+			if node, _ := m.Node(key.Node); !slices.Contains(out.URLs, node.URL) && !slices.Contains(out.Left, node.URL) {
+				out.Left = append(out.Left, node.URL)
+			}
 		}
 	}
 	return out, nil

@@ -3,12 +3,13 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 
 	"example.org/entente/internal/platform/trust"
 )
 
-// An officer's rulings are in a person's name, so nobody else is given that name's token.
+// An officer's rulings are in a person's name, so nobody else is given a token of that name which can rule.
 
 // deputyMark follows an operator's name in that of the officer as whom it rules.
 const deputyMark = " (operator, as "
@@ -43,3 +44,18 @@ func screenOfficers(ctx context.Context, all []trust.Claims, refusals []error, s
 	}
 	return err
 }
+
+// letReport lifts the refusal of an enrolment under a person's name, if it has that person's authority and level. Its token can
+// only report. A device sends what waits in it under no other name, and its holder may be unable to sign in.
+func (s *Server) letReport(ctx context.Context, c *trust.Claims, refusal *error) error {
+	e, _, err := s.roster.Find(ctx, c.Name)
+	if c.Reports() && c.Role != trust.RoleRelay && slices.ContainsFunc(e.Standings, func(own trust.Claims) bool {
+		return own.Reports() && own.Authority == c.Authority && own.Level == c.Level
+	}) {
+		c.Role, c.ReportsOnly, *refusal = trust.RoleSource, true, nil
+		trailOf(ctx).subjects = append(trailOf(ctx).subjects, clipped(c.Name)+": may only report")
+	}
+	return err
+}
+
+const reportsOnly = "this token can only send the reports that wait; sign in for any other"

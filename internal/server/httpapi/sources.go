@@ -30,7 +30,7 @@ func (s *Server) routeSources() {
 	route(s, "GET /v1/accounts", Operators.Reading(OwnView), "Read what each other network uses of this store", h.accounts)
 	route(s, "GET /v1/me", Members.Reading(OwnView), "Read what the token says of its holder", func(ctx context.Context, _ *struct{}) (apitypes.Member, error) {
 		c := ctx.Value(claimsKey{}).(trust.Claims)
-		return apitypes.Member{Network: s.Identity.Network, Source: s.sourceOf(c), EndsIn: s.secondsLeft(c)}, nil
+		return apitypes.Member{Network: s.Identity.Network, Source: s.sourceOf(c), EndsIn: s.secondsLeft(ctx, c)}, nil
 	})
 }
 
@@ -98,11 +98,18 @@ func (s *Server) enrol(ctx context.Context, all []apitypes.Enrolment, request st
 			refusals[i] = problem(http.StatusBadRequest, "lasts_seconds: is not for a one-time code")
 		}
 	}
+	invalid := slices.Clone(refusals)
 	if err := cmp.Or(s.limit(ctx, claims, func(i int) int64 { return all[i].Lasts }), s.screenPeople(ctx, claims, refusals)); err != nil {
 		return nil, nil, err
 	}
 	if err := screenOfficers(ctx, claims, refusals, request, s.roster.Unborne); err != nil {
 		return nil, nil, err
+	}
+	var personal []int // the names that are a person's, and whose tokens are to expire
+	for i := range all {
+		if invalid[i] == nil && refusals[i] != nil && all[i].Lasts > 0 && !isDeputy(claims[i]) {
+			personal = append(personal, i)
+		}
 	}
 	valid, places := unrefused(claims, refusals)
 	conflicts, err := s.roster.Enrol(ctx, valid)
@@ -113,6 +120,11 @@ func (s *Server) enrol(ctx context.Context, all []apitypes.Enrolment, request st
 	}
 	if err == nil && !later {
 		err = screenOfficers(ctx, claims, refusals, request, s.roster.Bear)
+	}
+	for _, i := range personal {
+		if err == nil {
+			err = s.letReport(ctx, &claims[i], &refusals[i])
+		}
 	}
 	enrolled, _ = unrefused(claims, refusals)
 	return enrolled, refusals, err

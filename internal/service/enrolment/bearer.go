@@ -11,7 +11,7 @@ import (
 const bearerAttribute = "bearer 1"
 
 func errBorne(name string) error {
-	return fmt.Errorf("name: %q is %w by an officer, whose token is given only once; if it is lost, retire the name and enrol a new one", name, ErrTaken)
+	return fmt.Errorf("name: %q is %w by an officer, whose token is given only once; if it is lost, retire the name and enrol a new one, or ask for one that expires, which can only report", name, ErrTaken)
 }
 
 // Unborne returns, for each name, nil if nobody has had its token but those who knew a secret,

@@ -100,7 +100,7 @@ func (r *Roster) People(ctx context.Context, all []trust.Claims) ([]error, error
 	refusals := make([]error, len(all))
 	for i, thing := range things {
 		if standing(held[thing], personAttribute) != nil {
-			refusals[i] = fmt.Errorf("name: %q is %w by a person who signs on; enrol under another", all[i].Name, ErrTaken)
+			refusals[i] = fmt.Errorf("name: %q is %w by a person who signs on; enrol under another, or ask for a token that expires, with their authority and level, which can only report", all[i].Name, ErrTaken)
 		}
 	}
 	return refusals, err

@@ -96,6 +96,13 @@ func (i issuance) isOlderThan(loss time.Time) bool {
 	return !i.wall.After(loss) || !i.dated.After(loss)
 }
 
+// IssuedBefore reports whether a token may be older than one of some losses, and by how much the network's time then lagged the store's wall clock.
+func IssuedBefore(token string, losses []metadata.Loss) (lag time.Duration, older bool) {
+	_, serial := trust.IssueOf(token)
+	i, _ := issuanceOf(trust.Claims{}, serial, 0) // one that gives no time is older than any
+	return i.wall.Sub(i.dated), slices.ContainsFunc(losses, func(l metadata.Loss) bool { return i.isOlderThan(l.Date()) })
+}
+
 // isIn reports whether a backup would have the token's record, if the network had issued it.
 func (i issuance) isIn(backup *metadata.Restoration, m *placement.Map) bool {
 	if i.dated.IsZero() {

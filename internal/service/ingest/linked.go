@@ -9,6 +9,9 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/homeonly"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/service/linking"
+	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
 )
 
@@ -18,6 +21,8 @@ import (
 // Links says which ids are judged as one.
 type Links interface {
 	Agreed(ctx context.Context, stale bool, ids ...string) ([][]string, answer.Freshness, error)
+	NewMembers(policy *verdict.Policy, room int) *picture.Members
+	Gather(ctx context.Context, g *linking.Gathering, ids ...string) error
 }
 
 // sendOwedAcrossLinks saves the notices that some things' kept warnings call for under other ids.

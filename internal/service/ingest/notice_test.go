@@ -42,7 +42,10 @@ func TestAnAllClearThatRacesItsKeptClosureGetsANotice(t *testing.T) {
 }
 
 // agreements stand for a partner's consent, which a lone network cannot have.
-type agreements struct{ sync.Map }
+type agreements struct {
+	ingest.Links // only Agreed is called
+	sync.Map
+}
 
 func (a *agreements) Agreed(_ context.Context, _ bool, ids ...string) (groups [][]string, _ answer.Freshness, _ error) {
 	for _, id := range ids {
