@@ -11,13 +11,19 @@ function sizeOf(...reports) {
 }
 var isHeavy = (report) => sizeOf(report) > mostBytes;
 var leans = (observation) => Object.entries({ ...observation }).some(([name, given]) => given && ["withdrawn", "repeats", "ruling", "bulletin", "cites"].includes(name));
+var numbersIn = (observation) => Object.entries({ ...observation }).flatMap(([name, given]) => ["repeats", "cites"].includes(name) ? [given].flat() : []).map((named) => named?.seq);
 var thingOf = ({ observation }) => String(observation?.thing).normalize("NFKD").toLowerCase().toUpperCase().replace(/[^\p{L}\p{N}]|[0\p{Lm}\p{Default_Ignorable_Code_Point}]/gu, "");
 function freeToGo(waiting) {
   const earlier = /* @__PURE__ */ new Map();
+  const secrets = /* @__PURE__ */ new Set();
+  let marked = false;
   return waiting.filter((report) => {
     const o = { ...report.observation }, thing = thingOf(report), secret = earlier.get(thing);
     earlier.set(thing, !!secret || !!o.home_only || leans(o) && !o.withdrawn);
-    return secret === void 0 || !leans(o) || !(secret || o.withdrawn);
+    const waits = numbersIn(o).some((seq) => secrets.has(seq)) || marked && "bulletin" in o && !!o.bulletin && !o.withdrawn;
+    marked ||= !!o.home_only;
+    if (o.home_only || leans(o) || /[0-9a-f]{32}/i.test([o.note, o.value].join())) secrets.add(report.seq);
+    return !waits && (secret === void 0 || !leans(o) || !(secret || o.withdrawn));
   });
 }
 var smallBytes = 2 << 10;
