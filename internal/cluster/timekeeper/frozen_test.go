@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -78,4 +79,26 @@ func TestExactClocksGainNothing(t *testing.T) {
 	if w.Gain.Unstated > 2 {
 		t.Errorf("the wall clock is said to have gained %d ms", w.Gain.Unstated)
 	}
+}
+
+func TestNoFrozenMinorityOfALargeNetworkBendsAStamp(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, []int{mostCanvassed + 1}, func(w *world) {
+		stores := w.sites[0].stores
+		time.Sleep(10 * time.Second)
+		w.suspend(stores[len(stores)/2+1:], stores[0])
+		time.Sleep(20 * time.Second)
+		var early time.Duration
+		order := w.order()
+		w.locked(func() {
+			first := w.seen[1] // the reading of the store that ran on, which follows its floor
+			for _, o := range w.seen[2:] {
+				if floor, related := order.Floor(first.era, first.Earliest, o.era); related {
+					early = max(early, time.Duration(floor-o.Latest)*time.Millisecond)
+				}
+			}
+			w.seen = nil
+		})
+		knownissue.Shows(w.t, "frozen-minority-of-a-large-network", early > time.Hour, "a later reading is %v earlier", early)
+	})
 }
