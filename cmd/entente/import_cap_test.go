@@ -7,8 +7,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"example.org/entente/internal/tool/download"
 )
 
 func TestFeedsThatDifferInMoreThanTheirKeysHaveDifferentNames(t *testing.T) {
@@ -56,5 +59,20 @@ func TestAFrozenFeedOfAlertsGivesItsAge(t *testing.T) {
 	l := &loading{out: bufio.NewWriter(io.Discard), importCmd: &importCmd{DryRun: true, watchFlags: watchFlags{Watch: server.URL, Timeout: time.Minute, MaxMiB: 1}}}
 	if published, err := l.poll(t.Context(), new(linkedAlerts)); err != nil || published.IsZero() || time.Since(published) < 72*time.Hour {
 		t.Errorf("it is dated %v, %v", published, err)
+	}
+}
+
+func TestAnUndatedLinkIsReadAtEachPoll(t *testing.T) {
+	var fetched atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>%d</identifier><sender>w</sender>
+			<sent>2027-01-02T03:00:00Z</sent><status>Actual</status><msgType>Alert</msgType></alert>`, fetched.Add(1))
+	}))
+	defer server.Close()
+	l := &loading{importCmd: &importCmd{watchFlags: watchFlags{Watch: server.URL, Timeout: time.Minute}}}
+	page := download.List{Body: []byte(`<rss><channel><item><link>a</link><pubDate>today</pubDate></item><item><link>b</link></item></channel></rss>`)}
+	_, known, _ := l.follow(t.Context(), page, nil)
+	if feed, _, err := l.follow(t.Context(), page, known); err != nil || len(feed.Messages) != 2 || feed.Messages[0].Identifier != "1" || feed.Messages[1].Identifier != "3" {
+		t.Errorf("the second poll gives %+v, %v", feed, err)
 	}
 }

@@ -8,6 +8,6 @@
 
 **Fix.** Each entry is read by itself, and next pages are followed. A missing message holds back the endings of the alerts that it may update. A link with no date is fetched at each poll.
 
-**Test.** `TestAWrongEntryKeepsOutNoOther`, `TestAMissingMessageHoldsBackOnlyTheEndingsThatItMayConcern` and `TestAFeedOfAlertsIsFollowedToItsLastPage`.
+**Test.** `TestAWrongEntryKeepsOutNoOther`, `TestAMissingMessageHoldsBackOnlyTheEndingsThatItMayConcern`, `TestAFeedOfAlertsIsFollowedToItsLastPage` and `TestAnUndatedLinkIsReadAtEachPoll`.
 
 **Cost.** While a link is dead, no alert from before its date ends. Undated links cost a call each at every poll.
