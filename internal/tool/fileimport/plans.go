@@ -137,7 +137,17 @@ func (c *comparison) addPlans(key answer.Key, starts []record.Until, slots []*sl
 		covers := func(l answer.Listing) bool {
 			return l.Until == start && !l.Lesser && !l.OnlyAbroad && (c.mapping.HomeOnly || !l.HomeOnly)
 		}
-		for done := slices.ContainsFunc(slots, func(h *slot) bool { return slices.ContainsFunc(h.Standing, covers) }); !done; n++ {
+		if slices.ContainsFunc(slots, func(h *slot) bool { return slices.ContainsFunc(h.Standing, covers) }) {
+			continue
+		}
+		// One that a home-only list has called off is said again in its place, or two lists that take turns would use ever more boots.
+		if i := slices.IndexFunc(slots, func(h *slot) bool {
+			return len(h.Standing) == 1 && h.Standing[0].Until == start && h.Standing[0].OnlyAbroad
+		}); i >= 0 {
+			added = append(added, c.plan(key, slots[i], *start.Time(), c.mapping.HomeOnly))
+			continue
+		}
+		for done := false; !done; n++ {
 			h := &slot{boot: c.plansBoot(n, c.mapping.HomeOnly)}
 			if i := slices.IndexFunc(slots, func(used *slot) bool { return used.boot == h.boot }); i >= 0 {
 				h = slots[i]

@@ -97,6 +97,20 @@ func TestAPlanIsSharedOrNotAsItsOwnListIs(t *testing.T) {
 				f.Error("the plan has stayed at home")
 			}
 		},
+		"in turns with a home-only edition": func(f feed) {
+			f = f.works()
+			f.saw(f.chief, "open", 0.5)
+			for age := 9; age > 3; age -= 2 {
+				atHome(f).load(f.day, ago(age), "B,closed")
+				f.isDueBy(2, false)
+				f.load(f.day, ago(age-1), "B,closed", night("A", 2))
+				f.isDueBy(2, true)
+			}
+			boots := map[string]bool{}
+			if err := f.here.Observations(f.Context(), func(o *client.Saved) error { boots[o.Boot] = true; return nil }, client.About(f.thing("A"))); err != nil || len(boots) != 2 {
+				f.Errorf("the crew and the plan have the boots %v, %v", boots, err)
+			}
+		},
 		"after a home-only edition": func(f feed) {
 			f = f.works()
 			f.saw(f.chief, "open", 0.5)
