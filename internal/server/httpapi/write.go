@@ -119,6 +119,7 @@ func (s *Server) save(ctx context.Context, source trust.Claims, stamper *stamper
 	if err := d.read(batch, stamper, source); err != nil {
 		return nil, err
 	}
+	d.screenRulings(ctx, source)
 	if err := d.respell(ctx); err != nil {
 		return nil, err
 	}

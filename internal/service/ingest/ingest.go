@@ -14,6 +14,8 @@
 //  3. releaseWithdrawals looks again at kept withdrawals and warnings, and at the all-clears for which the writer's receipts did not suffice.
 //  4. findExposed recalls what came before a home-only report and speaks of it. It tells the sender if that has crossed already.
 //
+// Before all these, saveRetold keeps at home what retells a home-only report of a linked id, which no one writer can see.
+//
 // These hold whatever fails:
 //
 //   - A row is decided against every record that was saved before Write was called. If that cannot be done, it is not saved.
@@ -66,7 +68,7 @@ func (s *Service) Register(home *http.ServeMux) {
 	for _, q := range []interface {
 		Register(*store.Store, *http.ServeMux)
 	}{
-		s.reviewQuery(), s.citedQuery(), s.withdrawnQuery(), s.orphanQuery(), s.exposedQuery(), s.recallQuery(), earlyQuery, owedQuery, s.filesQuery(), s.pileQuery(), heldBackQuery, releasedQuery, ballotsQuery,
+		s.reviewQuery(), s.citedQuery(), s.withdrawnQuery(), s.orphanQuery(), s.exposedQuery(), s.recallQuery(), earlyQuery, owedQuery, s.filesQuery(), s.historiesQuery(), s.pileQuery(), heldBackQuery, releasedQuery, ballotsQuery,
 	} {
 		q.Register(s.store, home)
 	}
@@ -77,7 +79,7 @@ func (s *Service) Register(home *http.ServeMux) {
 func (s *Service) Write(ctx context.Context, batch []Row) {
 	rows := pending(batch)
 	s.salt(rows)
-	orphans, others := s.findOrphans(ctx, rows)
+	orphans, others := s.findOrphans(ctx, s.saveRetold(ctx, rows))
 	for referred, reviews := s.submit(ctx, others), 1; referred != nil; reviews++ {
 		s.review(ctx, rows, referred)
 		referred = s.save(ctx, referred, reviews < mostReviews)
