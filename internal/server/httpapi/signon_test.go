@@ -25,6 +25,7 @@ import (
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/signon"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/lab/labtest"
 	"example.org/entente/internal/tool/admin"
 )
@@ -32,14 +33,15 @@ import (
 // A laxProvider checks nothing: it answers any code, as often as it is asked, with that code as the ID token.
 type laxProvider struct {
 	labtest.Lab
-	t      *testing.T
-	server *httptest.Server
-	key    *ecdsa.PrivateKey
-	info   atomic.Value // the text that UserInfo gives, or "" if it fails
+	t        *testing.T
+	server   *httptest.Server
+	key      *ecdsa.PrivateKey
+	clientID string
+	info     atomic.Value // the text that UserInfo gives, or "" if it fails
 }
 
 func newLaxProvider(t *testing.T, l labtest.Lab) *laxProvider {
-	p := &laxProvider{Lab: l, t: t}
+	p := &laxProvider{Lab: l, t: t, clientID: "entente"}
 	p.key, _ = ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	described := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: p.key.Public(), KeyID: "k", Algorithm: oidc.ES256}}, Algorithms: []string{oidc.ES256}}
 	p.server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -73,11 +75,11 @@ func newLaxProvider(t *testing.T, l labtest.Lab) *laxProvider {
 
 func (p *laxProvider) sign(more string) {
 	table, err := signon.Parse(fmt.Appendf(nil, `issuer = %q
-		client_id = "entente"
+		client_id = %q
 		client_secret = "a secret of the client"
 		group = [{ name = "it", role = "operator" }, { name = "duty", role = "officer", authority = "EOC", level = "commander" },
 			{ name = "roads", role = "crew", authority = "Roads", level = "responder" }]
-		%s`, p.server.URL, more))
+		%s`, p.server.URL, p.clientID, more))
 	must(p.t, err)
 	n, err := admin.Load(p.Networks["norvale"].Folder)
 	must(p.t, err)
@@ -300,4 +302,13 @@ func TestSigningOutEndsTheTokenOfThatSignInAtEveryStore(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAPersonKeepsTheirNameWhenANewClientGivesThemAnotherSubject(t *testing.T) {
+	p := newLaxProvider(t, labtest.Start(t, 1, 1, "norvale"))
+	p.signIn(claims{"oid": "5f1c"})
+	p.clientID = "entente-2"
+	p.sign("")
+	_, status := p.finish(p.answer(claims{"oid": "5f1c", "aud": p.clientID, "sub": "for the new client"}))
+	knownissue.Shows(t, "new-client-id-needs-a-rename-for-everybody", status == http.StatusForbidden, "the sign-in gets %d", status)
 }
