@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
 )
@@ -19,10 +20,10 @@ type OpenCase struct {
 	Aside    Aside // only in a Watch
 }
 
-// OpenCases returns every escalated fact, in no order. Without homeOnly, each is
+// OpenCases returns every escalated fact, or those of some partitions, in no order. Without homeOnly, each is
 // as picture.Row.Shareable gives it.
-func (r *Reader) OpenCases(ctx context.Context, homeOnly bool) ([]OpenCase, error) {
-	parts, _, err := openCasesQuery.ask(ctx, r, nil, false, listAsk{Kind: listOfEscalated, Shareable: !homeOnly})
+func (r *Reader) OpenCases(ctx context.Context, homeOnly bool, among ...record.Partition) ([]OpenCase, error) {
+	parts, _, err := openCasesQuery.ask(ctx, r, among, false, listAsk{Kind: listOfEscalated, Shareable: !homeOnly})
 	return slices.Concat(parts...), err
 }
 

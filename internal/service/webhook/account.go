@@ -28,6 +28,8 @@ const (
 	// for another store's messages reads few, however many there have been.
 	pageLength = 32
 	chunkSize  = 4096 * changeSize
+	// readBytes is about the most of the record that is read at once, beyond one message's.
+	readBytes = 4 << 20
 )
 
 // An account is a store's copy of the record of one hook's delivered messages.
@@ -107,12 +109,12 @@ type pagePart struct {
 var pageQuery = store.Query[pageAsk, pagePart]{
 	Name: "webhook/told",
 	Run: func(_ context.Context, shards []store.Shard, ask pageAsk) (pagePart, error) {
-		records, err := shards[0].History(ask.Thing)
+		records, err := shards[0].Numbered(ask.Thing, ask.From, readBytes)
 		part := pagePart{Sent: ask.From}
 		slices.SortStableFunc(records, func(a, b record.Record) int { return cmp.Compare(a.Seq, b.Seq) }) // told stays last
 		for _, r := range records {
 			switch {
-			case r.Seq < ask.From || r.Attribute == bareDraftAttribute:
+			case r.Attribute == bareDraftAttribute:
 			case r.Attribute == draftAttribute:
 				var d draft
 				err = cmp.Or(err, wire.Unmarshal([]byte(r.Value.Text), &d))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
-	"maps"
 	"slices"
 
 	"example.org/entente/internal/base/topn"
@@ -17,6 +16,9 @@ const (
 	maxCases  = 100
 	maxClosed = 1000
 )
+
+// maxChanges is about the most cases that one message counts. The others are news for the next.
+const maxChanges = 1_000_000
 
 // A standing is what a receiver knows of a case: the tier from which a rise is news,
 // and whether a message named it or only counted it. Zero is a closed case. One that is
@@ -57,9 +59,6 @@ type change struct {
 	to standing
 }
 
-// told is the open cases that a receiver knows of.
-type told map[answer.CaseID]standing
-
 // news is what a receiver has yet to be told.
 type news struct {
 	changes              []change // in order of id
@@ -75,53 +74,86 @@ type news struct {
 	countedOut    map[answer.CaseID]bool // those to resolve that were aside already
 }
 
-// news halves, so many times, the number of cases that a message may name.
+// A look finds the news among cases that it takes a few at a time. What is told must not change meanwhile.
+type look struct {
+	news
+	known    told
+	halvings int
+	urgent   *topn.Set[query.OpenCase]
+}
+
+// look halves, so many times, the number of cases that a message may name.
+func (t told) look(halvings int) *look {
+	t.beginLook()
+	return &look{
+		news:  news{countedOut: map[answer.CaseID]bool{}, outside: map[answer.CaseID]bool{}, describe: map[answer.CaseID]bool{}, closedIDs: []string{}, resolve: map[answer.CaseID]bool{}},
+		known: t, halvings: halvings,
+		urgent: topn.New(max(1, maxCases>>halvings), func(a, b query.OpenCase) int { return cmp.Or(b.Rank-a.Rank, cmp.Compare(a.ID, b.ID)) }),
+	}
+}
+
+// news is a whole look.
 func (t told) news(queue []query.OpenCase, halvings int) news {
-	n := news{countedOut: map[answer.CaseID]bool{}, outside: map[answer.CaseID]bool{}, describe: map[answer.CaseID]bool{}, closedIDs: []string{}, resolve: map[answer.CaseID]bool{}}
-	urgent := topn.New(max(1, maxCases>>halvings), func(a, b query.OpenCase) int { return cmp.Or(b.Rank-a.Rank, cmp.Compare(a.ID, b.ID)) })
-	still := 0
-	for _, c := range queue {
-		was := t[c.ID]
+	l := t.look(halvings)
+	l.take(queue)
+	return l.end()
+}
+
+func (n *news) full() bool { return len(n.changes) >= maxChanges }
+
+func (l *look) take(cases []query.OpenCase) {
+	for _, c := range cases {
+		was := l.known.of(c.ID)
 		if was != 0 && c.Aside == query.AsideOutside && !c.Withheld {
-			n.outside[c.ID] = true
+			l.outside[c.ID] = true
 			continue
 		} else if was != 0 {
-			still++
+			l.known.see(c.ID)
 		}
 		if c.Aside != 0 {
-			n.setAside(c, was)
+			l.setAside(c, was)
 			continue
 		}
-		n.open++
+		l.open++
 		if tier := tierOf(c.Rank); tier > was&tiers || was.wasWithheld() && !c.Withheld {
-			n.changes, n.raised = append(n.changes, change{c.ID, raisedTo(c.Rank, was&named != 0, c.Withheld)}), n.raised+1
-			if c.Withheld {
-				n.withheld++
-			} else {
-				urgent.Add(c)
-			}
-		} else if tier < was&tiers {
-			n.falls = append(n.falls, change{c.ID, tier})
+			l.raise(c, was)
+		} else if tier < was&tiers && len(l.falls) < maxChanges {
+			l.falls = append(l.falls, change{c.ID, tier})
 		}
 	}
-	for _, c := range urgent.Sorted() {
-		n.describe[c.ID] = true
+}
+
+func (l *look) raise(c query.OpenCase, was standing) {
+	if !c.Withheld {
+		l.urgent.Add(c)
 	}
-	for i, c := range n.changes {
-		if n.describe[c.id] {
-			n.changes[i].to = c.to&tiers | named
-		}
+	if l.full() {
+		return
 	}
-	if still != len(t) {
-		n.close(t, queue, halvings)
+	if l.changes, l.raised = append(l.changes, change{c.ID, raisedTo(c.Rank, was&named != 0, c.Withheld)}), l.raised+1; c.Withheld {
+		l.withheld++
 	}
-	slices.SortFunc(n.changes, func(a, b change) int { return cmp.Compare(a.id, b.id) })
-	return n
+}
+
+// end names the most urgent of all that were raised, even if the message was full when it came to them.
+func (l *look) end() news {
+	for _, c := range l.urgent.Sorted() {
+		l.describe[c.ID] = true
+	}
+	counted := len(l.changes)
+	l.changes = slices.DeleteFunc(l.changes, func(c change) bool { return l.describe[c.id] })
+	for _, c := range l.urgent.Sorted() {
+		l.changes = append(l.changes, change{c.ID, tierOf(c.Rank) | named})
+	}
+	l.raised += len(l.changes) - counted
+	l.close(l.known, l.halvings)
+	slices.SortFunc(l.changes, func(a, b change) int { return cmp.Compare(a.id, b.id) })
+	return l.news
 }
 
 // setAside counts a case out. If it was named, the account keeps it, since the receiver still holds it.
 func (n *news) setAside(c query.OpenCase, was standing) {
-	if was&^named == 0 {
+	if was&^named == 0 || n.full() {
 		return
 	}
 	n.changes = append(n.changes, change{c.ID, was & named})
@@ -162,19 +194,15 @@ func (n *news) keepAside(ids map[answer.CaseID]bool) {
 
 // close adds the cases that have left the queue. A receiver may hold a ticket for
 // each that was named, so those that do not fit wait for the next message.
-func (n *news) close(t told, queue []query.OpenCase, halvings int) {
-	open := make(map[answer.CaseID]bool, len(queue))
-	for _, c := range queue {
-		open[c.ID] = !n.outside[c.ID]
-	}
+func (n *news) close(t told, halvings int) {
 	// Those that are aside may stay so for long, and must hold up no other.
 	last := map[standing]int{named: 1}
-	inTurn := func(a, b answer.CaseID) int { return cmp.Or(last[t[a]]-last[t[b]], cmp.Compare(a, b)) }
+	inTurn := func(a, b answer.CaseID) int { return cmp.Or(last[t.of(a)]-last[t.of(b)], cmp.Compare(a, b)) }
 	listed, others := topn.New(max(1, maxClosed>>halvings), inTurn), topn.New(max(1, maxCases>>halvings), cmp.Compare[answer.CaseID])
-	for id, was := range t {
-		if !open[id] && was&named != 0 {
+	for id, was := range t.unseen() {
+		if was&named != 0 {
 			listed.Add(id)
-		} else if !open[id] {
+		} else if !n.full() {
 			n.changes = append(n.changes, change{id: id})
 			*n.tally(id)++
 			others.Add(id)
@@ -186,7 +214,7 @@ func (n *news) close(t told, queue []query.OpenCase, halvings int) {
 	for _, id := range listed.Sorted() {
 		n.changes, n.closedIDs = append(n.changes, change{id: id}), append(n.closedIDs, id.String())
 		*n.tally(id)++
-		n.resolve[id], n.countedOut[id] = true, t[id] == named
+		n.resolve[id], n.countedOut[id] = true, t.of(id) == named
 	}
 }
 
@@ -225,23 +253,14 @@ func pack(changes []change) []byte {
 func (t told) doubts(changes []change) []change {
 	doubts := make([]change, len(changes))
 	for i, c := range changes {
-		doubts[i] = change{c.id, doubted | (c.to|t[c.id])&named}
+		doubts[i] = change{c.id, doubted | (c.to|t.of(c.id))&named}
 	}
 	return doubts
 }
 
-// inDoubt returns a copy in which every case is news.
-func (t told) inDoubt() told {
-	all := maps.Clone(t)
-	for id, was := range all {
-		all[id] = doubted | was&named
-	}
-	return all
-}
-
 // contradicted returns the changes that open a case which is closed, or the reverse.
 func (t told) contradicted(changes []change) []change {
-	return slices.DeleteFunc(slices.Clone(changes), func(c change) bool { return (c.to == 0) == (t[c.id] == 0) })
+	return slices.DeleteFunc(slices.Clone(changes), func(c change) bool { return (c.to == 0) == (t.of(c.id) == 0) })
 }
 
 func unpack(packed []byte) iter.Seq2[answer.CaseID, standing] {
@@ -255,21 +274,17 @@ func unpack(packed []byte) iter.Seq2[answer.CaseID, standing] {
 // lower applies falls. It gives the same whatever their order among themselves and the doubts.
 func (t told) lower(packed []byte) {
 	for id, tier := range unpack(packed) {
-		if was := t[id]; tier < was&tiers {
-			t[id] = was&^tiers | tier
+		if was := t.of(id); tier < was&tiers {
+			t.set(id, was&^tiers|tier)
 		}
 	}
 }
 
 func (t told) apply(packed []byte) {
 	for id, to := range unpack(packed) {
-		switch {
-		case to == 0:
-			delete(t, id)
-		case to&doubted != 0:
-			t[id] = to | t[id]&named
-		default:
-			t[id] = to
+		if to&doubted != 0 {
+			to |= t.of(id) & named
 		}
+		t.set(id, to)
 	}
 }
