@@ -113,17 +113,17 @@ var pageQuery = store.Query[pageAsk, pagePart]{
 		part := pagePart{Sent: ask.From}
 		slices.SortStableFunc(records, func(a, b record.Record) int { return cmp.Compare(a.Seq, b.Seq) }) // told stays last
 		for _, r := range records {
-			switch {
-			case r.Attribute == bareDraftAttribute:
-			case r.Attribute == draftAttribute:
+			switch r.Attribute {
+			case bareDraftAttribute:
+			case draftAttribute:
 				var d draft
 				err = cmp.Or(err, wire.Unmarshal([]byte(r.Value.Text), &d))
 				part.Drafts = append(part.Drafts, d)
-			case r.Attribute == receiptAttribute:
+			case receiptAttribute:
 				var delivered receipt
 				err = cmp.Or(err, wire.Unmarshal([]byte(r.Value.Text), &delivered))
 				part.Receipts = append(part.Receipts, delivered)
-			case r.Attribute == toldAttribute:
+			case toldAttribute:
 				part.Entries, part.Sent, part.Drafts = append(part.Entries, entry{Changes: []byte(r.Value.Text)}), r.Seq+1, nil
 			default:
 				part.Entries = append(part.Entries, entry{[]byte(r.Value.Text), r.Attribute == fellAttribute})
