@@ -25,38 +25,51 @@ func (n *Node) Formerly(other string) (agreed, warns bool) {
 // MaxKin is the most ids that are followed from one by the links that may once have been agreed. With more, it is not clear.
 const MaxKin = 96
 
-// addFormer adds to the ids of a graph those under which a ruling on them may lie, and reports whether it has left any out. It takes
-// the nodes that are known of the graph's. Two links that the same networks signed make no chain, so an undone crosswalk leads nowhere.
-func addFormer(ids []string, known []*Node, node func(id string) *Node) (_ []string, cutShort bool) {
-	type way struct {
-		from  string
-		steps int
-	}
-	var ways []way // to each id that is added
-	for i := 0; i < len(ids); i++ {
-		var n *Node
-		var here way
-		if i < len(known) {
-			n = known[i]
-		} else if here = ways[i-len(known)]; here.steps == MaxIDs-1 {
-			continue
-		}
-		if n == nil {
-			n = node(ids[i])
-		}
-		for k := 0; n != nil && k < len(n.Statements); k++ {
-			s := &n.Statements[k]
-			if s.Says&(Part|Whole) != 0 || slices.Contains(ids, s.Other) {
+// addFormer adds to the ids of a graph those under which a ruling on them may lie, and reports whether it has left any out. Links that
+// the same networks signed make no chain, so it goes on only from an id whose links have different signers.
+func addFormer(ids []string, nodeAt func(ids []string, i int) *Node) (_ []string, cutShort bool) {
+	for steps, i := 0, 0; steps < MaxIDs-1 && i < len(ids); steps++ {
+		for end := len(ids); i < end; i++ {
+			n := nodeAt(ids, i)
+			if n == nil || steps > 0 && n.isSignedAlike() {
 				continue
-			} else if agreed, _ := n.Formerly(s.Other); !agreed || here.steps > 0 && slices.Equal(n.onceSigners(here.from), n.onceSigners(s.Other)) {
-				continue
-			} else if len(ids) == MaxKin {
-				return ids, true
 			}
-			ids, ways = append(ids, s.Other), append(ways, way{ids[i], here.steps + 1})
+			for k := range n.Statements {
+				if s := &n.Statements[k]; s.Says&(Part|Whole) != 0 || slices.Contains(ids, s.Other) || !n.wasLinked(s.Other) {
+					continue
+				} else if len(ids) == MaxKin {
+					return ids, true
+				}
+				ids = append(ids, n.Statements[k].Other)
+			}
 		}
 	}
 	return ids, false
+}
+
+func (n *Node) wasLinked(other string) bool {
+	agreed, _ := n.Formerly(other)
+	return agreed
+}
+
+// isGivenUp reports whether the pair with another id may once have been agreed, and now has no effect.
+func (n *Node) isGivenUp(other string) bool {
+	return !slices.ContainsFunc(n.on(other), func(s Statement) bool { return s.Says&^(Apart|Undo) != 0 }) && n.wasLinked(other)
+}
+
+// isSignedAlike reports whether the same networks may have signed each of the id's pairs that may once have been agreed.
+func (n *Node) isSignedAlike() bool {
+	var first []string
+	for i, s := range n.Statements {
+		if i > 0 && n.Statements[i-1].Other == s.Other || !n.wasLinked(s.Other) {
+			continue
+		} else if signers := n.onceSigners(s.Other); first == nil {
+			first = signers
+		} else if !slices.Equal(signers, first) {
+			return false
+		}
+	}
+	return true
 }
 
 // onceSigners returns, in order, the networks that may ever have signed the pair with another id.

@@ -69,28 +69,33 @@ func KinIn(room []string, id string, node func(id string) *Node) (ids []string, 
 func reach(room []string, id string, former bool, node func(id string) *Node) (_ []string, related, cutShort bool) {
 	ids := append(room[:0], id)
 	var nodes [2 * MaxIDs]*Node
-	nodeAt := func(i int) *Node {
-		if nodes[i] == nil {
+	nodeAt := func(ids []string, i int) *Node {
+		if i >= len(nodes) {
+			return node(ids[i])
+		} else if nodes[i] == nil {
 			nodes[i] = node(ids[i])
 		}
 		return nodes[i]
 	}
-	follow := func(says Say, most int) {
-		add := func(other string) bool {
-			if len(ids) < most && !slices.Contains(ids, other) {
-				ids = append(ids, other)
-			}
-			return len(ids) < most
-		}
+	// follow takes the pairs that have been given up only from the first few ids.
+	follow := func(says Say, most, few int) {
 		for i := 0; i < len(ids) && len(ids) < most; i++ {
-			nodeAt(i).eachNeighbour(says, add)
+			n := nodeAt(ids, i)
+			n.eachNeighbour(says, func(other string) bool {
+				if len(ids) < most && !slices.Contains(ids, other) && (i < few || !n.isGivenUp(other) || slices.Contains(n.Twins, other)) {
+					ids = append(ids, other)
+				}
+				return len(ids) < most
+			})
 		}
 	}
-	if follow(Same|Lapsed, MaxIDs+1); former {
+	if follow(Same|Lapsed, MaxIDs+1, MaxIDs+1); former {
 		related = slices.ContainsFunc(nodes[:len(ids)], (*Node).HasRelatives)
-		ids, cutShort = addFormer(ids, nodes[:len(ids)], node)
-		follow(^(Part | Whole), len(nodes)) // first, since a road's segments could crowd them out
-		follow(^Say(0), len(nodes))
+		ids, cutShort = addFormer(ids, nodeAt)
+		// Release 0.4.0 joined a road with each of its segments, so one more step is taken. No more are, or an undone crosswalk would be one chain.
+		few := len(ids)
+		follow(^(Part | Whole), len(nodes), few) // first, since a road's segments could crowd them out
+		follow(^Say(0), len(nodes), few)
 	}
 	return ids, related, cutShort
 }

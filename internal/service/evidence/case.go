@@ -14,6 +14,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sameas"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
@@ -111,7 +112,7 @@ func Judge(state *metadata.State, at Moment, thing string, homeOnly bool, receip
 		c.records = append(c.records, run...)
 	}
 	members := claims.Gather(thing, at.At)
-	ids := members.Reach(thing, true)
+	ids := withNamed(members.Reach(thing, true), c.records)
 	for _, r := range c.records {
 		if !slices.Contains(ids, r.Thing) {
 			return nil, fmt.Errorf("the records of %.100q do not belong in this bundle", r.Thing)
@@ -122,6 +123,22 @@ func Judge(state *metadata.State, at Moment, thing string, homeOnly bool, receip
 	group := members.Group(thing, false)
 	c.Verdicts = group.Verdicts(group.Attributes(), picture.Span{Limit: math.MaxInt32})
 	return c, nil
+}
+
+// withNamed adds to some ids all that statements under them name, at any remove. Earlier releases followed former links further than this one.
+func withNamed(ids []string, records []record.Record) []string {
+	named := map[string][]string{}
+	for i := range records {
+		if r := &records[i]; record.IsLink(r.Attribute) {
+			named[r.Thing] = append(named[r.Thing], sameas.Other(r.Thing, r.Attribute))
+		}
+	}
+	for i := 0; i < len(ids); i++ {
+		others := named[ids[i]]
+		delete(named, ids[i])
+		ids = append(ids, others...)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(ids)))
 }
 
 // An Omission says what a case lacks of all that its network holds on the thing. That is

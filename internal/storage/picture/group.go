@@ -155,7 +155,7 @@ func (g *Group) idsOf(set sameas.Set) (ids []string) {
 func (g *Group) SameAs() []string { return g.idsOf(g.joint &^ sameas.Only(g.place)) }
 
 // Linked returns this id and all that its links lead to, agreed or not. If it has a ruling from an id that it has been parted from, those of former links follow.
-// Last come those of its parts and wholes.
+// Last come those of its parts and wholes, and the other parts of a whole whose repeat may be of theirs.
 func (g *Group) Linked() []string {
 	linked := g.graph.Linked(g.place)
 	ids := g.idsOf(linked)
@@ -166,9 +166,21 @@ func (g *Group) Linked() []string {
 			}
 		}
 	}
+	add := func(more []string) {
+		for _, id := range more {
+			if g.all.byID[id] != nil && !slices.Contains(ids, id) {
+				ids = append(ids, strings.Clone(id))
+			}
+		}
+	}
 	for _, r := range g.relatives() {
 		if r.Linked {
-			ids = append(ids, slices.DeleteFunc(r.group.Linked(), func(id string) bool { return slices.Contains(ids, id) })...)
+			add(r.group.Linked())
+		}
+	}
+	for _, r := range g.relatives() {
+		if r.Linked && !r.IsPart && slices.ContainsFunc(r.group.members, func(m *Member) bool { return m.node.Retells }) {
+			add(sameas.Related(r.ID, g.all.Node))
 		}
 	}
 	return ids
