@@ -18,6 +18,8 @@ Letting a home-only report suspend nothing was considered. A network's secret cl
 
 Random histories found one consequence, in 4 of 1,800 seeds: a ruling on one id ends the warning that another had borrowed from it. That is what a ruling on a part does for its whole. The model allows it only if the id then has the value that its own claims gave before.
 
+Another 2,100 seeds found four more faults, which are mended. Revoking a signer ended what a suspension kept. A lapsed "apart" hid a whole that shared a part. And in two ways an echo counted otherwise on a summary than on the records.
+
 ## Where the more cautious outcome was taken
 
 | Aim | What was built, and why |

@@ -23,7 +23,7 @@ func TestTotalsRelyOnNoDoubtedThingAndCountALinkedOneOnce(t *testing.T) {
 	crew.Say(shelter("n-2", 100)...)
 	patrol.Say(placed("shelter/t-1", "closed"))
 	patrol.Say(shelter("t-2", 100)...)
-	reliable := func(when string, beds int, doubted int64) {
+	reliable := func(when string, beds int, doubted, queued int64) {
 		t.Helper()
 		s.Settle()
 		const question = "sum=free_beds&where=status:open"
@@ -32,8 +32,8 @@ func TestTotalsRelyOnNoDoubtedThingAndCountALinkedOneOnce(t *testing.T) {
 		if fmt.Sprint(totals.All.Settled.Sum) != fmt.Sprint(beds) || totals.All.Contested.Things != doubted {
 			t.Errorf("%s, the totals are %+v", when, totals.All)
 		}
-		if page := s.read(way{route: "/v1/sitrep", query: question}, "", "").text; !strings.Contains(page, fmt.Sprintf(": %d</h2>", beds)) ||
-			!strings.Contains(page, fmt.Sprint("Awaiting a decision: ", doubted)) {
+		if page := s.read(way{route: "/v1/sitrep", query: question}, "", "").text; !strings.Contains(page, fmt.Sprintf(": at least %d (%d contested)</h2>", beds, doubted)) ||
+			!strings.Contains(page, fmt.Sprint("Awaiting a decision: ", queued)) {
 			t.Errorf("%s, the situation report is %s", when, page)
 		}
 	}
@@ -41,9 +41,9 @@ func TestTotalsRelyOnNoDoubtedThingAndCountALinkedOneOnce(t *testing.T) {
 		_, err := s.officer(network).Same(t.Context(), client.Statement{Say: "same", Pairs: [][]string{{"shelter/n-1", "shelter/t-1"}, {"shelter/n-2", "shelter/t-2"}}})
 		s.must(err)
 	}
-	reliable("with a closed twin", 210, 1)
+	reliable("with a closed twin", 210, 1, 1)
 	link("tessaly")
-	reliable("with two proposals", 200, 2)
+	reliable("with two proposals", 100, 4, 2) // the later id of each pair is not settled
 	link("norvale")
-	reliable("once they are agreed", 100, 2)
+	reliable("once they are agreed", 100, 2, 2)
 }

@@ -140,10 +140,18 @@ func Revived(policy *verdict.Policy, kind string, teller *record.Teller) bool {
 // strict returns the node as the most demanding of the treaties had it, before any of its links lapsed, or nil if that is how it is.
 // A link that lapses can take a reporter out of a chain, and so complete the agreement on the rest.
 func (n *Node) strict() *Node {
+	statements, lapsed := n.beforeLapsing()
+	if !lapsed && n.Departed == nil && !n.Revived && (!n.NoPartners || !n.HadPartners) {
+		return nil
+	}
+	return &Node{Statements: statements, Reporters: slices.Concat(n.Reporters, n.Departed), Unread: n.Unread || n.Revived, NoPartners: n.NoPartners && !n.HadPartners}
+}
+
+// beforeLapsing returns the statements with each "same" that has lapsed as it was, and whether there is any.
+func (n *Node) beforeLapsing() (_ []Statement, lapsed bool) {
 	statements := n.Statements
 	wasSame := func(s Statement) bool { return s.Says == Lapsed && !s.wasApart }
-	lapsed := slices.ContainsFunc(statements, wasSame)
-	if lapsed {
+	if lapsed = slices.ContainsFunc(statements, wasSame); lapsed {
 		statements = slices.Clone(statements)
 		for i, s := range statements {
 			if wasSame(s) {
@@ -151,10 +159,7 @@ func (n *Node) strict() *Node {
 			}
 		}
 	}
-	if !lapsed && n.Departed == nil && !n.Revived && (!n.NoPartners || !n.HadPartners) {
-		return nil
-	}
-	return &Node{Statements: statements, Reporters: slices.Concat(n.Reporters, n.Departed), Unread: n.Unread || n.Revived, NoPartners: n.NoPartners && !n.HadPartners}
+	return statements, lapsed
 }
 
 // agreeFirmly follows agree.

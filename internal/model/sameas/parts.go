@@ -179,9 +179,9 @@ func FamilyOf(id string, node func(id string) *Node) (f Family) {
 	take(false, func(p *pedigree) []string { return p.up })
 	f.TooMany = possible.tooMany
 	across := len(f.Relatives)
-	for _, other := range possible.across {
-		if leads(other) {
-			f.Relatives = append(f.Relatives, Relative{ID: other, Linked: slices.Contains(linked.across, other)})
+	for _, other := range slices.Concat(possible.across, agreed.across) { // the first lack any that only may be the id, a part or a whole
+		if leads(other) && !slices.ContainsFunc(f.Relatives, func(r Relative) bool { return r.ID == other }) {
+			f.Relatives = append(f.Relatives, Relative{ID: other, Linked: slices.Contains(linked.across, other) || slices.Contains(agreed.across, other)})
 		}
 	}
 	for i := 0; i < parts && across < len(f.Relatives); i++ {

@@ -51,18 +51,29 @@ func (g *Graph) signings() (sets [][]string) {
 	return sets
 }
 
-// findSuspensions follows agree.
+// findSuspensions follows agree. A signature that has lapsed counts here, so that no revocation ends a warning that a suspension keeps.
 func (g *Graph) findSuspensions() {
-	for _, signers := range g.signings() {
+	once := Graph{IDs: g.IDs, nodes: g.nodes, joint: g.joint}
+	for i, n := range g.nodes {
+		if statements, lapsed := n.beforeLapsing(); lapsed {
+			once.nodes = slices.Clone(once.nodes)
+			once.nodes[i] = new(*n)
+			once.nodes[i].Statements = statements
+		}
+	}
+	for _, signers := range once.signings() {
 		var awaited []string
 		then := Graph{IDs: g.IDs}
-		for _, n := range g.nodes {
+		for _, n := range once.nodes {
 			signed := *n
 			signed.Reporters = slices.DeleteFunc(slices.Clone(n.Reporters), func(network string) bool { return !slices.Contains(signers, network) })
 			then.nodes = append(then.nodes, &signed)
 			awaited = append(awaited, n.Reporters...)
 		}
 		awaited = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(awaited))), func(network string) bool { return slices.Contains(signers, network) })
+		if len(awaited) == 0 {
+			continue
+		}
 		then.agree()
 		for place := range g.IDs {
 			if ids := then.Joint(place); ids.First() == place && ids&^g.Joint(place) != 0 {

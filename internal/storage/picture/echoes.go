@@ -17,6 +17,7 @@ type echoSieve struct {
 	member func(id string) *Member // or nil
 	node   func(id string) *sameas.Node
 	sifted map[run.Key][]run.Claim
+	unsure map[run.Key]bool // a repeat is left, whose original may be in a relative's summary
 }
 
 // claimsUnder returns those on an attribute under one of the kin.
@@ -28,6 +29,16 @@ func (g *Group) claimsUnder(place int, attribute string) []run.Claim {
 		}
 	}
 	return m.Facts.on(attribute)
+}
+
+// mayHaveEchoes reports whether a summary keeps the sieve from telling that of a repeat under the id.
+func (g *Group) mayHaveEchoes(attribute string) bool {
+	for place := range g.joint.All {
+		if g.claimsUnder(place, attribute); g.family.echoes != nil && g.family.echoes.unsure[run.Key{Thing: g.kinIDs[place], Attribute: attribute, Fact: true}] {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *echoSieve) sift(m *Member, attribute string) []run.Claim {
@@ -45,12 +56,13 @@ func (s *echoSieve) withoutEchoes(key run.Key, claims []run.Claim) (kept []run.C
 	if strays == nil {
 		return claims
 	}
-	left := slices.Clone(strays)
+	left, own, summarised := slices.Clone(strays), sameas.Reach(key.Thing, false, s.node), false
 	for _, id := range sameas.Related(key.Thing, s.node) {
 		other := s.member(id)
-		if id == key.Thing || other == nil || len(left) == 0 || other.Facts.on(key.Attribute) == nil {
+		if slices.Contains(own, id) || other == nil || len(left) == 0 || other.Facts.on(key.Attribute) == nil {
 			continue
 		}
+		summarised = summarised || slices.ContainsFunc(other.Facts.on(key.Attribute), func(c run.Claim) bool { return c.Marks != 0 })
 		var repeats []run.Claim
 		for _, i := range left {
 			repeats = append(repeats, claims[i])
@@ -61,7 +73,7 @@ func (s *echoSieve) withoutEchoes(key run.Key, claims []run.Claim) (kept []run.C
 		}
 		left = still
 	}
-	if len(left) == len(strays) {
+	if s.unsure[key] = summarised && len(left) > 0; len(left) == len(strays) {
 		return claims
 	}
 	// The repeats that are no inputs go too. A store may have dropped them, and what had ended them may be an echo.

@@ -62,7 +62,7 @@ func (g *Group) relatives() []relative {
 		return nil
 	}
 	found := sameas.FamilyOf(g.graph.IDs[g.place], node)
-	g.family.tooMany, g.family.unread, g.family.echoes = found.TooMany, found.Unread, &echoSieve{g.policy, member, node, map[run.Key][]run.Claim{}}
+	g.family.tooMany, g.family.unread, g.family.echoes = found.TooMany, found.Unread, &echoSieve{g.policy, member, node, map[run.Key][]run.Claim{}, map[run.Key]bool{}}
 	b := takeFrom(&poolingWorkspaces)
 	defer poolingWorkspaces.GiveBack(b)
 	for _, one := range found.Relatives {

@@ -33,7 +33,7 @@ func (s *randomSaga) withParts(may licence, shown map[string]answer.Verdict) lic
 
 func TestNoRevocationTreatyOrSummaryEasesAPartOrAWhole(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{44, 47, 98, 107, 299, 908, 1961, 2267} // each of these has found a fault
+	seeds := []uint64{44, 47, 98, 107, 299, 908, 1144, 1961, 2267, 5028, 5086} // each of these has found a fault
 	for n := uint64(0); n < *sagaSeeds && !testing.Short(); n++ {
 		seeds = append(seeds, *firstSaga+n)
 	}

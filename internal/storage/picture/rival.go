@@ -139,6 +139,8 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 	} else if d, doubted = g.awaitsRecords(attribute); doubted {
 		d.Rank = rank()
 		return d, true
+	} else if g.mayHaveEchoes(attribute) {
+		return answer.Doubt{Summary: true, Link: answer.LinkWhole, Rank: rank()}, true
 	}
 	rule := func() *treaty.Rule { return g.policy.Rule(record.FoldThing(id), attribute) }
 	best := 0 // a shareable rival comes first, so that a partner is told of it, and then a hazard

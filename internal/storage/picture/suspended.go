@@ -35,7 +35,7 @@ func (g *Group) poolJoining(b *workspace, j joining, attribute string) {
 		b.addUnder(place, g.claimsUnder(place, attribute)...)
 	}
 	b.entry.Claims = slices.DeleteFunc(b.entry.Claims, func(c run.Claim) bool {
-		return j.signersOnly && suspends(&c) && slices.Contains(j.Awaited, c.Teller.Network)
+		return j.signersOnly && c.Lineage != verdict.Ruling && slices.Contains(j.Awaited, c.Teller.Network)
 	})
 	g.poolTellings(b)
 	g.inherit(b, j.IDs)
