@@ -113,7 +113,7 @@ func (e *eras) mayEndLater(y, x *span) bool {
 
 // widen times a report from another lower bound, or wait, than its stamp's.
 func (j *Judge) widen(i, earliest int32) {
-	if e, s := &j.entries[i], j.claims[i].Stamp; s.Earliest <= s.Latest {
+	if e, s := &j.entries[i], j.stampOf(i); s.Earliest <= s.Latest {
 		e.widened, e.from = true, earliest
 		e.earliest, e.latest = j.eras.at(e.era).bounds(earliest, s.Latest)
 	}
@@ -124,7 +124,7 @@ func (f *fact) timing(i int32) record.Stamp {
 	if e := &f.entries[i]; e.kind == unheard {
 		i += e.toNarrowest
 	}
-	s := f.claims[i].Stamp
+	s := f.stampOf(i)
 	if e := &f.entries[i]; e.widened {
 		s.Earliest = e.from
 	} else if e.kind == lapsed && f.claims[i].Lineage == FirstHand && f.claims[i].Marks == 0 {

@@ -72,6 +72,20 @@ func (j *Judge) read() {
 		}
 	}
 	j.eras.placed()
+	for i := int32(0); j.eras.order.HasLostTime() && int(i) < len(claims); i++ {
+		if e, s := &j.entries[i], j.stampOf(i); s != claims[i].Stamp {
+			e.earliest, e.latest = j.eras.at(e.era).bounds(s.Earliest, s.Latest)
+		}
+	}
+}
+
+// stampOf returns a claim's stamp. That of a report with an age allows for time that was found to be lost after it was saved.
+func (f *fact) stampOf(i int32) record.Stamp {
+	c := &f.claims[i]
+	if c.backdated() && c.Reading == record.NoReading {
+		return f.eras.order.Stretch(c.Teller.Network, c.Stamp)
+	}
+	return c.Stamp
 }
 
 // read takes the first claim, which is of this era, and those that follow for as long as they are of its era and

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"strings"
 
 	"example.org/entente/internal/model/record"
@@ -160,7 +161,22 @@ func (k clock) earliest(c *claim) (int64, bool) {
 	return k.bound(c, c.Stamp.Start(), 1)
 }
 
-func (k clock) latest(c *claim) (int64, bool) { return k.bound(c, c.Stamp.Latest, -1) }
+func (k clock) latest(c *claim) (int64, bool) { return k.bound(c, k.stretched(c), -1) }
+
+// stretched returns the end of a claim's stamp. An age may have been counted back over time that was only later found to be lost.
+func (k clock) stretched(c *claim) int32 {
+	s := c.Stamp
+	if !c.Backdated || c.ObservedAt != record.NoReading || s.Latest == record.NoLatest || s.Earliest > s.Latest {
+		return s.Latest
+	}
+	width := int64(s.Wait() / record.Tick)
+	if s.Bounded() {
+		width = int64(s.Latest) - int64(s.Earliest)
+	}
+	lostAfter := func(ticks int) int64 { return k.LostSince(c.era(), (int64(s.Latest)+int64(ticks))*tickMS) }
+	most := min((lostAfter(0)+tickMS-1)/tickMS, (9*width+1)/2, record.NoLatest-1-int64(s.Latest), math.MaxInt32)
+	return s.Latest + int32(sort.Search(int(most), func(ticks int) bool { return lostAfter(ticks) == 0 }))
+}
 
 // greatest returns the greatest of one bound in each era. Floor rises with time, so that stands for the era.
 func greatest(set []*claim, bound func(*claim) (int64, bool)) map[Era]int64 {
