@@ -218,6 +218,7 @@ func (r *Reader) factQuery() store.Query[factAsk, factReply] {
 		Name: "fact",
 		Run: func(ctx context.Context, shards []store.Shard, ask factAsk) (reply factReply, _ error) {
 			p := shards[0].Picture
+			p.For(ctx)
 			policy, err := under(p.Policy(), ask.Treaty)
 			if err != nil {
 				return reply, err

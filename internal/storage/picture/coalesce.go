@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -27,12 +28,15 @@ var ErrLarge = errors.New("the fact has many claims to judge")
 // TakeTurn waits for one of the turns in which large reads are made. Its holder must make no call, and no other read.
 func (p *Picture) TakeTurn() (done func()) { return p.coalescer.Turns.Take() }
 
+// For has the read give up its place in the line for a turn, and fail, once its caller has gone.
+func (p *Partition) For(caller context.Context) { p.caller = caller }
+
 // answer judges at once, or in a coalesced read if that fails with ErrLarge.
-func (p *Picture) answer(q question, judge func(q question, coalescedRead bool) ([]answer.Verdict, error)) ([]answer.Verdict, error) {
+func (p *Partition) answer(q question, judge func(q question, coalescedRead bool) ([]answer.Verdict, error)) ([]answer.Verdict, error) {
 	if verdicts, err := judge(q, false); !errors.Is(err, ErrLarge) {
 		return verdicts, err
 	}
-	verdicts, err := p.coalescer.Do(context.Background(), q, func(context.Context) ([]answer.Verdict, error) { return judge(q, true) })
+	verdicts, err := p.picture.coalescer.Do(cmp.Or(p.caller, context.Background()), q, func(context.Context) ([]answer.Verdict, error) { return judge(q, true) })
 	return CloneVerdicts(verdicts), err
 }
 

@@ -26,7 +26,7 @@ func (s Span) end() int { return s.Offset + min(s.Limit, math.MaxInt-s.Offset) }
 // waits for Settle.
 func (p *Partition) Fact(policy *verdict.Policy, key answer.Key, inputs Span) (answer.Verdict, bool) {
 	p.flushIfCrowded(keyOf(key))
-	verdicts, err := p.picture.answer(question{partition: p.partition, policy: policy, key: key, inputs: inputs}, p.fact)
+	verdicts, err := p.answer(question{partition: p.partition, policy: policy, key: key, inputs: inputs}, p.fact)
 	if p.note(err); len(verdicts) == 0 {
 		return answer.Verdict{}, false
 	}
@@ -73,7 +73,7 @@ func (q *question) appendVerdict(verdicts []answer.Verdict, b *workspace, s *sna
 // Thing is Fact for a thing's first n facts, in order of attribute, that come
 // after the given attribute.
 func (p *Partition) Thing(policy *verdict.Policy, name, after string, n int, inputs Span) []answer.Verdict {
-	verdicts, err := p.picture.answer(question{p.partition, policy, answer.Key{Thing: name, Attribute: after}, max(1, n), inputs}, p.thing)
+	verdicts, err := p.answer(question{p.partition, policy, answer.Key{Thing: name, Attribute: after}, max(1, n), inputs}, p.thing)
 	for i := range verdicts {
 		verdicts[i] = p.age(policy, verdicts[i])
 	}

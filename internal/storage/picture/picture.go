@@ -10,6 +10,7 @@ package picture
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"runtime"
@@ -185,8 +186,9 @@ type Partition struct {
 	pinned      *edition
 	now         atomic.Pointer[timeline.Instant] // see present
 	held        heldVerdicts
-	caveats     answer.Caveats // of every fact that it reads
-	otherPolicy bool           // see NoteOtherPolicy
+	caveats     answer.Caveats  // of every fact that it reads
+	otherPolicy bool            // see NoteOtherPolicy
+	caller      context.Context // see For; or nil
 	dropsBefore uint64
 	failure     atomic.Pointer[error]
 	sessions    sync.Map // see sessionsOf
