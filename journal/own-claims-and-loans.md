@@ -19,6 +19,7 @@ Letting a home-only report suspend nothing was considered. A network's secret cl
 Random histories found one consequence, in 4 of 1,800 seeds: a ruling on one id ends the warning that another had borrowed from it. That is what a ruling on a part does for its whole. The model allows it only if the id then has the value that its own claims gave before.
 
 Another 2,100 seeds found four more faults, which are mended. Revoking a signer ended what a suspension kept. A lapsed "apart" hid a whole that shared a part. And in two ways an echo counted otherwise on a summary than on the records.
+The next 1,500 found two: dropping the awaited member let its report lift a hazard in no queue, and so did revoking the source of a borrowed hazard beside a milder one.
 
 ## Where the more cautious outcome was taken
 

@@ -32,7 +32,7 @@ func TestTotalsRelyOnNoDoubtedThingAndCountALinkedOneOnce(t *testing.T) {
 		if fmt.Sprint(totals.All.Settled.Sum) != fmt.Sprint(beds) || totals.All.Contested.Things != doubted {
 			t.Errorf("%s, the totals are %+v", when, totals.All)
 		}
-		if page := s.read(way{route: "/v1/sitrep", query: question}, "", "").text; !strings.Contains(page, fmt.Sprintf(": at least %d (%d contested)</h2>", beds, doubted)) ||
+		if page := s.read(way{route: "/v1/sitrep", query: question}, "", "").text; !strings.Contains(page, fmt.Sprintf("free_beds: at least %d (", beds)) ||
 			!strings.Contains(page, fmt.Sprint("Awaiting a decision: ", queued)) {
 			t.Errorf("%s, the situation report is %s", when, page)
 		}

@@ -88,6 +88,9 @@ func (s *Statement) mayHaveSigned() bool { return s.Says&(Same|Lapsed) != 0 || s
 // Firm returns the part of an id's Joint that no change of treaty, and no revocation, can have joined to it.
 func (g *Graph) Firm(place int) Set { return g.firm.component(place) & g.Joint(place) }
 
+// EndedSuspensions returns those that there would be, had no treaty or revocation completed an agreement.
+func (g *Graph) EndedSuspensions() []Suspension { return g.ended }
+
 // Govern gives a node what follows from the treaties, and from the networks that have reports under its id.
 // No signature is asked of one that has no level which may give it.
 func (n *Node) Govern(policy *verdict.Policy, kind string, reporters []string) {
@@ -176,7 +179,10 @@ func (g *Graph) agreeFirmly() {
 	if g.firm = g.joint; nodes != nil {
 		then := Graph{IDs: g.IDs, nodes: nodes}
 		then.agree()
-		g.firm = then.joint
+		if g.firm = then.joint; g.firm != g.joint {
+			then.findSuspensions()
+			g.ended = then.suspensions
+		}
 	}
 }
 

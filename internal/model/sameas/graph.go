@@ -156,6 +156,7 @@ type Graph struct {
 	ambiguous edges // see splitAmbiguous
 
 	suspensions []Suspension
+	ended       []Suspension // see EndedSuspensions
 }
 
 // edges has the neighbours of each place.

@@ -261,7 +261,7 @@ func TestOnlyEvidenceOrAPreviewedSignatureEasesALinkedID(t *testing.T) {
 		t.Skip("takes many seconds")
 	}
 	t.Parallel()
-	seeds := []uint64{140, 1321, 1449, 2269, 3401, 3483, 4358, 4649, 5314, 701437, 701523, 800760, 801413, 900737, 1000574, 1000590, 1001315, 1101157, 1201571, 1400181} // each of these has found a rare fault
+	seeds := []uint64{140, 371, 1321, 1449, 2269, 3401, 3483, 4358, 4649, 5314, 7256, 701437, 701523, 800760, 801413, 900737, 1000574, 1000590, 1001315, 1101157, 1201571, 1400181} // each of these has found a rare fault
 	for n := range *sagaSeeds {
 		seeds = append(seeds, *firstSaga+n)
 	}

@@ -192,15 +192,18 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 	}
 	if unweighed != 0 {
 		g.eachJoining(g.joint, func(j joining) {
-			b := takeFrom(&poolingWorkspaces)
-			defer poolingWorkspaces.GiveBack(b)
-			g.poolJoining(b, j, attribute)
-			rival, doubt := b.gist(new(b.weigh(g.policy))), g.doubtOfSuspension(j.Suspension, attribute)
+			rival, doubt := g.gistOfJoining(j, attribute, own), g.doubtOfSuspension(j.Suspension, attribute)
 			if rival.HomeOnly = rival.HomeOnly || doubt.HomeOnly; rival.incomplete {
 				take(rival.HomeOnly, true, answer.Doubt{Summary: true, Twin: doubt.Twin})
 			}
 			consider(rival, doubt)
 		})
+	}
+	for _, s := range g.graph.EndedSuspensions() {
+		if s.IDs.Has(g.place) && len(rulings) == 0 {
+			doubt := answer.Doubt{Link: answer.LinkByTreaty, Twin: answer.Key{Thing: g.graph.IDs[s.IDs.First()], Attribute: attribute}, Summary: g.restsOnSummary(s.IDs, attribute)}
+			consider(g.gistOfJoining(joining{&s, true}, attribute, own), doubt)
+		}
 	}
 	for place := range g.members {
 		apart := func(r settling) bool {

@@ -41,6 +41,21 @@ func (g *Group) poolJoining(b *workspace, j joining, attribute string) {
 	g.inherit(b, j.IDs)
 }
 
+// gistOfJoining returns a joining's verdict as it bears on a fact. Beside a hazard, a graver one that only queues it counts too.
+func (g *Group) gistOfJoining(j joining, attribute string, own answer.Caution) gist {
+	b := takeFrom(&poolingWorkspaces)
+	defer poolingWorkspaces.GiveBack(b)
+	g.poolJoining(b, j, attribute)
+	f, rule := b.weigh(g.policy), g.policy.Rule(b.entry.Key.Thing, attribute)
+	rival := b.gist(&f)
+	for _, c := range b.hazardsOf(rule, &f) {
+		if own.Hazard && restricts(rule, c.Value, rival.Value) {
+			rival.Value = c.Value
+		}
+	}
+	return rival
+}
+
 // heedSigners takes a workspace that has the claims of some ids that are judged as one, and has it show the verdict of the gravest
 // joining, if that is graver. It returns that one's suspension, or nil.
 func (g *Group) heedSigners(b *workspace, ids sameas.Set) *sameas.Suspension {
