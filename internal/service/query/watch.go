@@ -9,6 +9,7 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
@@ -119,12 +120,12 @@ func placeOf(s *answer.Summary) (p geometry.Place) {
 }
 
 // Watched is OpenCases for a watch. It also returns the facts that are aside.
-func (r *Reader) Watched(ctx context.Context, w Watch) ([]OpenCase, error) {
+func (r *Reader) Watched(ctx context.Context, w Watch, among ...record.Partition) ([]OpenCase, error) {
 	ask, _, err := r.watchAsk(ctx, w)
 	if err != nil {
 		return nil, err
 	}
-	parts, _, err := watchedQuery.ask(ctx, r, nil, false, ask)
+	parts, _, err := watchedQuery.ask(ctx, r, among, false, ask)
 	return slices.Concat(parts...), err
 }
 
