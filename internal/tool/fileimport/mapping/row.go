@@ -55,7 +55,8 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 		}
 	}
 	id, err := m.readID(cells)
-	if errors.Is(err, ErrTotal) && (at(cells, m.place.geometry).Text+at(cells, m.place.latitude).Text != "" || m.hasState(cells)) {
+	namedSum := err == nil && m.idPattern == nil && slices.ContainsFunc(m.id, func(column int) bool { return isSum(cells[column].Text) })
+	if (errors.Is(err, ErrTotal) || namedSum) && (at(cells, m.place.geometry).Text+at(cells, m.place.latitude).Text != "" || m.hasState(cells)) {
 		return errors.New("it is named like a row of totals, but has a place or a state: remove it, or if it is a thing, let pattern under [thing] fit its id")
 	} else if err != nil {
 		return err
@@ -121,8 +122,8 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 			r.Observations = append(r.Observations, o)
 		}
 	}
-	if location == nil && r.Original == "" && m.idPattern == nil && strings.ContainsAny(id, "lLwWmM") && !m.hasState(cells) {
-		r.MaybeTotal = totalLike.MatchString(id) || slices.ContainsFunc(strings.Split(id, "/"), isSum)
+	if location == nil && r.Original == "" && m.idPattern == nil && (namedSum || strings.ContainsAny(id, "lLwW")) && !m.hasState(cells) {
+		r.MaybeTotal = namedSum || totalLike.MatchString(id)
 		// Zeros are the sum of any other zeros, which says nothing of a name like Total Fitness.
 		if !r.MaybeTotal && totalWord.MatchString(id) && slices.ContainsFunc(r.Observations, func(o intake.Observation) bool {
 			return o.Value.Kind == record.Number && o.Value.Mant != 0
