@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/model/frontier"
@@ -58,10 +59,11 @@ type exportRound struct {
 	store  *Store
 	layout layout
 	losses [record.Partitions]int
+	open   []metadata.Loss // when it began
 }
 
 func (x exporter) Round() watch.Round {
-	return &exportRound{x.store, x.store.layout(), x.store.standing.LossCounts()}
+	return &exportRound{x.store, x.store.layout(), x.store.standing.LossCounts(), x.store.Board.State().OpenLosses()}
 }
 
 // Ready leaves a partition to the other replicas while this store might offer what it cannot read, or cannot store what it should pass on.
@@ -84,7 +86,7 @@ func (r *exportRound) Confirm(ctx context.Context, parts []record.Partition) (ex
 		suspected := s.Losses.Suspected(parts) // see beginRead
 		unsure, err := s.barrier.CatchUp(ctx, l, parts)
 		unconfirmed = slices.Concat(unsure, suspected, s.Losses.Suspected(parts))
-		return err == nil && s.Losses.UnlessWhole(parts) == nil
+		return err == nil && s.Losses.UnlessWhole(parts) == nil && !slices.ContainsFunc(parts, r.wasLost)
 	}
 	if confirms(parts) {
 		return nil, unconfirmed, true
@@ -93,6 +95,18 @@ func (r *exportRound) Confirm(ctx context.Context, parts []record.Partition) (ex
 	except = slices.DeleteFunc(slices.Clone(parts), func(p record.Partition) bool { return slices.Contains(rest, p) })
 	ok = len(rest) > 0 && len(except) > 0 && confirms(rest)
 	return except, unconfirmed, ok
+}
+
+func (r *exportRound) wasLost(p record.Partition) bool {
+	return slices.ContainsFunc(r.open, func(loss metadata.Loss) bool { return slices.Contains(loss.Partitions, p) })
+}
+
+// Creditors returns, by partner, those of some partitions in which it may be owed something. See debts.go.
+func (r *exportRound) Creditors(parts []record.Partition) (all map[string][]record.Partition) {
+	for _, p := range parts {
+		all = r.store.creditors(all, p)
+	}
+	return all
 }
 
 // withMajority returns those of some partitions of which most replicas are believed to be at work.

@@ -31,6 +31,8 @@ type federation struct {
 	copier   *divide.Copier
 	divider  *divide.Worker
 	recaller *recall.Recaller
+
+	reckoning reckoning
 }
 
 // federate makes those parts, once the store's files are open.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"example.org/entente/internal/model/frontier"
@@ -19,7 +20,7 @@ func (r *exportRound) Offerable(ctx context.Context, parts []record.Partition) (
 	s, l := r.store, r.layout
 	offers, own := map[record.Partition]frontier.Frontier{}, barrier.Shown{}
 	for _, p := range parts {
-		offers[p] = s.ledger.Visible(p, isShared)
+		offers[p] = r.apartFromRestored(s.ledger.Visible(p, isShared))
 		own[p] = s.frontier(p, func(log frontier.Log) bool { return isShared(log) && s.isHome(log) }) // second, so it has all that is offered
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -33,4 +34,14 @@ func (r *exportRound) Offerable(ctx context.Context, parts []record.Partition) (
 		}
 	}
 	return offers, unsaved
+}
+
+// apartFromRestored leaves out home's logs from before an open loss that left no replica. A restore may not yet have brought the marks that recall some of their records.
+func (r *exportRound) apartFromRestored(held frontier.Frontier) frontier.Frontier {
+	for _, loss := range r.open {
+		if loss.Documents && !loss.RolledBack && len(held) > 0 && slices.Contains(loss.Partitions, held[0].Log.Partition) {
+			held = held.Only(func(log frontier.Log) bool { return !r.store.isHome(log) || log.Life.Began().After(loss.Date()) })
+		}
+	}
+	return held
 }

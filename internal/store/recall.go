@@ -15,6 +15,17 @@ func (s Shard) Recallable(wanted map[string][]record.ID) ([]logstore.Placed, err
 	return s.ledger.Marks(s.Partition).Recallable(wanted)
 }
 
+// TwinsBetween returns the twins that a later frontier has, and an earlier one lacks.
+func (s Shard) TwinsBetween(earlier, later frontier.Frontier) (twins []record.Record, _ error) {
+	for _, span := range later.Marked(frontier.Home).Minus(earlier.Marked(frontier.Home)) {
+		some, err := s.ledger.Marks(s.Partition).Twins(span)
+		if twins = append(twins, some...); err != nil {
+			return nil, err
+		}
+	}
+	return twins, nil
+}
+
 // SinceHold is picture.Partition.SinceHold. A recalled record is never to come.
 func (s Shard) SinceHold(records frontier.Frontier) []frontier.Span {
 	return s.Picture.SinceHold(records.Without(s.ledger.Recalled(s.Partition)))

@@ -43,6 +43,8 @@ type Listing struct {
 	Spans       []frontier.Span
 	Copied      []frontier.Span `cbor:",omitempty"` // those of them that have copies among the others
 	Unconfirmed bool            `cbor:",omitempty"` // a replica that is away may hold more
+	// Creditors has, by partner, the partitions in which it may be owed a report that has yet to be saved.
+	Creditors map[string][]record.Partition `cbor:",omitempty"`
 }
 
 // ToTell is Take for other networks. One that gives points through relays has notes.
@@ -115,7 +117,11 @@ func (t *Taker) takeOf(ctx context.Context, scope inventory.Scope, parts []recor
 
 // narrow leaves out what some readers may not be told of. It returns a Silence for each partition that then gives them no point.
 func (l *Listing) narrow(rules *sharing.Rules, home string, readers []string) (silences []frontier.Span) {
-	if !l.Unconfirmed && !slices.ContainsFunc(l.Spans, func(span frontier.Span) bool { return rules.Access(span.Log, readers...) != sharing.Given }) {
+	var owed []record.Partition
+	for _, reader := range readers {
+		owed = append(owed, l.Creditors[reader]...)
+	}
+	if !l.Unconfirmed && owed == nil && !slices.ContainsFunc(l.Spans, func(span frontier.Span) bool { return rules.Access(span.Log, readers...) != sharing.Given }) {
 		return nil
 	}
 	held, copied := inventory.ByPartition(l.Spans), inventory.ByPartition(l.Copied)
@@ -124,7 +130,7 @@ func (l *Listing) narrow(rules *sharing.Rules, home string, readers []string) (s
 		listed, whole := rules.Listing(home, frontier.Of(held[p]), func() frontier.Frontier { return frontier.Of(copied[p]) }, readers...)
 		// Their origin would otherwise take home to lack them, and copy them for it.
 		imported := frontier.Of(held[p]).Only(func(log frontier.Log) bool { return log.Origin != home && rules.MayName(log, readers...) })
-		if l.Spans = append(l.Spans, listed.Plus(imported.Spans()...).Spans()...); !whole || l.Unconfirmed {
+		if l.Spans = append(l.Spans, listed.Plus(imported.Spans()...).Spans()...); !whole || l.Unconfirmed || slices.Contains(owed, p) {
 			silences = append(silences, inventory.Silence(home, p))
 		}
 	}

@@ -40,8 +40,9 @@ type Recaller struct {
 	// Beside completes a name so that it is in a thing's partition.
 	Beside func(thing, stem string) string
 
-	budgets [record.Partitions]atomic.Pointer[rate.Limiter]
-	rounds  atomic.Int64 // of questions, which go to gateways and stores in turn
+	reinstating atomic.Pointer[func(context.Context, []record.Record) error]
+	budgets     [record.Partitions]atomic.Pointer[rate.Limiter]
+	rounds      atomic.Int64 // of questions, which go to gateways and stores in turn
 }
 
 // mostMarks bounds a partition's marks in each lane, since each leaves a gap in every list of what it holds.
@@ -92,17 +93,40 @@ func (r *Recaller) Run() {
 		led := r.Led()
 		rand.Shuffle(len(led), func(i, k int) { led[i], led[k] = led[k], led[i] })
 		for i := 0; i < len(led) && len(recalled) < mostMarks; i++ {
-			for _, span := range r.Ledger.Recalled(led[i]).Spans() {
-				for at := span.Range.From; at < span.Range.To; at++ {
-					one := frontier.Span{Log: span.Log, Range: frontier.Range{From: at, To: at + 1}}
-					if twins, _ := r.Ledger.Marks(led[i]).Twins(one); len(twins) == 1 {
-						recalled = append(recalled, logstore.Placed{Span: one, Record: twins[0].Shareable()})
-					}
-				}
-			}
+			recalled = append(recalled, r.recalledIn(led[i])...)
 		}
 		_, _ = r.sift(r.Context, recalled, patience) // what fails is asked again
 	}
+}
+
+func (r *Recaller) recalledIn(p record.Partition) (recalled []logstore.Placed) {
+	for _, span := range r.Ledger.Recalled(p).Spans() {
+		for at := span.Range.From; at < span.Range.To; at++ {
+			one := frontier.Span{Log: span.Log, Range: frontier.Range{From: at, To: at + 1}}
+			if twins, _ := r.Ledger.Marks(p).Twins(one); len(twins) == 1 {
+				recalled = append(recalled, logstore.Placed{Span: one, Record: twins[0].Shareable()})
+			}
+		}
+	}
+	return recalled
+}
+
+// BeforeReinstating names what must succeed before any record is reinstated.
+func (r *Recaller) BeforeReinstating(do func(context.Context, []record.Record) error) {
+	r.reinstating.Store(&do)
+}
+
+// Heed reinstates the recalled records that are among a partner's blocks of one partition, as on a drive.
+func (r *Recaller) Heed(ctx context.Context, blocks []block.Block) error {
+	blocks = slices.DeleteFunc(slices.Clone(blocks), func(b block.Block) bool { return !r.Ledger.Recalled(b.Span.Log.Partition).Overlaps(b.Span) })
+	if len(blocks) == 0 {
+		return nil
+	}
+	recalled := r.recalledIn(blocks[0].Span.Log.Partition)
+	seen := newSighting(recalled)
+	_ = seen.look(blocks) // a bad block shows nothing
+	_, err := r.markShown(ctx, recalled, seen.shown)
+	return err
 }
 
 // sift is Uncrossed, with some patience.
@@ -110,18 +134,44 @@ func (r *Recaller) sift(ctx context.Context, some []logstore.Placed, patience ti
 	if len(some) == 0 {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	shown := r.shown(ctx, some)
+	return r.markShown(ctx, some, r.shown(asking, some))
+}
+
+// markShown marks as having crossed those of some records that a partner has shown, and returns the others.
+func (r *Recaller) markShown(ctx context.Context, some []logstore.Placed, shown map[record.ID]bool) (rest []logstore.Placed, err error) {
+	var recalled []logstore.Placed
 	for _, at := range some {
-		// Without its mark, one that has crossed is only asked for again.
-		if p := at.Span.Log.Partition; !shown[at.Record.ID()] {
+		switch p := at.Span.Log.Partition; {
+		case !shown[at.Record.ID()]:
 			rest = append(rest, at)
-		} else if r.Ledger.Recalled(p).Overlaps(at.Span) || r.room(p, frontier.Private) > 0 {
+		case r.Ledger.Recalled(p).Overlaps(at.Span):
+			recalled = append(recalled, at)
+		case r.room(p, frontier.Private) > 0: // without its mark, it is only asked for again
 			err = cmp.Or(r.Writer.Mark([]logstore.Placed{r.crossed(at)}), err)
 		}
 	}
-	return rest, err
+	return rest, cmp.Or(r.reinstate(ctx, recalled), err)
+}
+
+func (r *Recaller) reinstate(ctx context.Context, recalled []logstore.Placed) (err error) {
+	if len(recalled) == 0 {
+		return nil
+	}
+	records, key := make([]record.Record, len(recalled)), r.Board.State().SaltKey()
+	for i, at := range recalled {
+		records[i] = at.Record
+	}
+	if before := r.reinstating.Load(); before != nil {
+		if err := (*before)(ctx, records); err != nil {
+			return err
+		}
+	}
+	for _, at := range recalled {
+		err = cmp.Or(r.Writer.Mark([]logstore.Placed{{Span: at.Span.Reinstatements(), Record: key.Kept(at.Record)}}), err)
+	}
+	return err
 }
 
 // crossed returns the mark which says that a record has crossed.
@@ -132,25 +182,41 @@ func (r *Recaller) crossed(at logstore.Placed) logstore.Placed {
 	}}
 }
 
+// A sighting finds some records in partners' blocks. It is safe for concurrent use.
+type sighting struct {
+	wanted map[record.Sum]bool // a stamp, too, is hard to guess
+	mu     sync.Mutex
+	shown  map[record.ID]bool
+}
+
+func newSighting(some []logstore.Placed) *sighting {
+	s := &sighting{wanted: map[record.Sum]bool{}, shown: map[record.ID]bool{}}
+	for i := range some {
+		s.wanted[some[i].Record.Sum()] = true
+	}
+	return s
+}
+
+func (s *sighting) look(blocks []block.Block) (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := 0; i < len(blocks) && err == nil; i++ {
+		err = blocks[i].Each(func(run []record.Record) bool {
+			for k := range run {
+				if s.wanted[run[k].Sum()] {
+					s.shown[run[k].ID()] = true
+				}
+			}
+			return true
+		})
+	}
+	return err
+}
+
 // shown asks each partner in reach for some of home's records, and returns the ids of those that come.
 func (r *Recaller) shown(ctx context.Context, some []logstore.Placed) map[record.ID]bool {
 	const mostSpans = 1024
-	wanted := map[record.Sum]bool{} // a stamp, too, is hard to guess
-	for i := range some {
-		wanted[some[i].Record.Sum()] = true
-	}
-	var mu sync.Mutex
-	shown := map[record.ID]bool{}
-	look := func(run []record.Record) bool {
-		mu.Lock()
-		defer mu.Unlock()
-		for i := range run {
-			if wanted[run[i].Sum()] {
-				shown[run[i].ID()] = true
-			}
-		}
-		return true
-	}
+	seen := newSighting(some)
 	var asking sync.WaitGroup
 	state, turn := r.Board.State(), int(r.rounds.Add(1))
 	for _, partner := range state.Partners() {
@@ -169,16 +235,11 @@ func (r *Recaller) shown(ctx context.Context, some []logstore.Placed) map[record
 			asking.Go(func() {
 				for few := range slices.Chunk(spans, mostSpans) {
 					// A failure shows nothing.
-					_ = r.Fetcher.Blocks(ctx, r.Fetcher.Routes.Endpoint(gateways[turn%len(gateways)], partner, store), few, func(blocks []block.Block) (err error) {
-						for i := 0; i < len(blocks) && err == nil; i++ {
-							err = blocks[i].Each(look)
-						}
-						return err
-					})
+					_ = r.Fetcher.Blocks(ctx, r.Fetcher.Routes.Endpoint(gateways[turn%len(gateways)], partner, store), few, seen.look)
 				}
 			})
 		}
 	}
 	asking.Wait()
-	return shown
+	return seen.shown
 }

@@ -13,14 +13,15 @@ import (
 )
 
 // An edition is what bulletins are drawn from: one reading of the clock, one meeting with a majority, and one look at the logs.
-// It says nothing of any watcher, so all the partners that follow a partition can share it.
+// It is made for no one watcher, so all the partners that follow a partition can share it.
 type edition struct {
-	made chan struct{} // closed once the next five are set
+	made chan struct{} // closed once the next six are set
 
 	round       Round
 	at          watermark.Point
 	except      []record.Partition
 	unconfirmed record.PartitionSet                    // these get no point either
+	creditors   map[string][]record.Partition          // nor do these, for one watcher
 	offerable   map[record.Partition]frontier.Frontier // nil if its maker's watch ended meanwhile
 
 	tied chan enclosure // holds the last, except while one is being tied
@@ -109,7 +110,7 @@ func (e *export) draw(ctx context.Context, ed *edition, round Round, parts []rec
 	defer close(ed.made)
 	now, timed := e.Replica.Floor()
 	if except, unconfirmed, ok := round.Confirm(ctx, parts); ok && timed { // with no time, the majority still tells what is recalled
-		ed.at, ed.except, ed.unconfirmed = now, except, record.SetOf(unconfirmed)
+		ed.at, ed.except, ed.unconfirmed, ed.creditors = now, except, record.SetOf(unconfirmed), round.Creditors(parts)
 	}
 	if offerable, unsaved := round.Offerable(ctx, parts); ctx.Err() == nil {
 		ed.round, ed.offerable, ed.except = round, offerable, append(ed.except, unsaved...)

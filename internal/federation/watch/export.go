@@ -189,7 +189,8 @@ func (e *export) next(ctx context.Context) (b Bulletin, err error) {
 	e.unconfirmed = ed.unconfirmed
 	opening, fresh, rest := e.look(ed, record.SetOf(ready))
 	if b.At, b.Except = ed.pointFor(ready); b.At != (watermark.Point{}) {
-		b.Except = slices.Concat(b.Except, unready, e.asked(func(p record.Partition) bool { return e.uncopied[p] || e.unconfirmed[p] }))
+		owed := record.SetOf(ed.creditors[e.watcher])
+		b.Except = slices.Concat(b.Except, unready, e.asked(func(p record.Partition) bool { return e.uncopied[p] || e.unconfirmed[p] || owed[p] }))
 	}
 	b.Offers = rest
 	if err := e.enclose(&b, ed, append(e.recent, fresh...)); err != nil {

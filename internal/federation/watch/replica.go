@@ -49,6 +49,8 @@ type Round interface {
 	// Confirm catches up with a majority of as many partitions as have one, and returns the others.
 	// It also returns those whose majority may have forgotten something that was saved.
 	Confirm(ctx context.Context, parts []record.Partition) (except, unconfirmed []record.Partition, ok bool)
+	// Creditors returns, by watcher, the partitions that give it no point, since a report that it is owed may have yet to be saved.
+	Creditors(parts []record.Partition) map[string][]record.Partition
 	// Offerable returns each partition's shared logs without what no majority confirms, and the partitions in which there was any such.
 	Offerable(ctx context.Context, parts []record.Partition) (offers map[record.Partition]frontier.Frontier, unsaved []record.Partition)
 	// Intact fails if the store has lost data since the round began.

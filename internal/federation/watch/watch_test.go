@@ -70,6 +70,8 @@ func (r *replica) Confirm(context.Context, []record.Partition) (_, _ []record.Pa
 	return nil, nil, !r.cutOff
 }
 
+func (*replica) Creditors([]record.Partition) map[string][]record.Partition { return nil }
+
 func (r *replica) Offerable(context.Context, []record.Partition) (map[record.Partition]frontier.Frontier, []record.Partition) {
 	defer time.Sleep(30 * time.Millisecond) // more is saved meanwhile
 	r.mu.Lock()

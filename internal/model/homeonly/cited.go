@@ -104,6 +104,13 @@ func (x *Index) Add(r *record.Record) {
 	if Withdraws(r) || MayNeedNotice(r) {
 		names = append(names, Citation{Withdrawals: WithdrawalsOf(r)})
 	}
+	x.file(names...)
+}
+
+// AddRecalled takes in the id that the sender of a twin's record was given. For any other home-only record, that would let a sender test guesses.
+func (x *Index) AddRecalled(twin *record.Record) { x.file(Citation{ID: twin.ShareableID()}) }
+
+func (x *Index) file(names ...Citation) {
 	if x.Empty() {
 		x.hashes = map[uint64]struct{}{}
 	}

@@ -17,6 +17,7 @@ func NameOf(r *record.Record) Citation {
 // any shareable record gives one away, as do an earlier try and those for which isRecallable fails.
 func Exposing(policy *verdict.Policy, network string, history []record.Record, originals []Citation) (recall []record.ID, exposed bool) {
 	linked := slices.ContainsFunc(history, func(r record.Record) bool { return record.IsLink(r.Attribute) })
+	weighed := weighedIn(history)
 	history = slices.DeleteFunc(slices.Clone(history), func(r record.Record) bool { return r.Teller.Network != network })
 	shared := map[Citation]bool{}
 	for i := range history {
@@ -35,14 +36,14 @@ func Exposing(policy *verdict.Policy, network string, history []record.Record, o
 		grown = false
 		for i := range history {
 			if r := &history[i]; r.HomeOnly && !secret[NameOf(r)] && !shared[NameOf(r)] && speaks(r) {
-				secret[NameOf(r)], grown = true, true
+				secret[NameOf(r)], secret[Citation{ID: r.ShareableID()}], grown = true, true, true
 			}
 		}
 	}
 	for i := range history {
 		if r := &history[i]; !r.HomeOnly && speaks(r) {
 			// A notice that is owed under another id could not be saved first.
-			if exposed = true; isRecallable(r, policy) && (!linked || !isClaim(r)) {
+			if exposed = true; isRecallable(r, policy) && !weighed[r.ID()] && (!linked || !isClaim(r)) {
 				recall = append(recall, r.ID())
 			}
 		}
@@ -50,8 +51,22 @@ func Exposing(policy *verdict.Policy, network string, history []record.Record, o
 	return recall, exposed
 }
 
+// weighedIn returns the ids that some records' rulings name. A twin has another, and would reopen such a ruling, in the past too.
+func weighedIn(history []record.Record) map[record.ID]bool {
+	weighed := map[record.ID]bool{}
+	for i := range history {
+		if e := history[i].Extra; e != nil {
+			ids, _ := record.Weighed(e.Ruling)
+			for _, id := range ids {
+				weighed[id] = true
+			}
+		}
+	}
+	return weighed
+}
+
 // isRecallable reports whether no partner can be the less cautious for a record's recall. A ruling or a link that went missing could open
 // what it had closed. An all-clear may have crossed just before a cut, and whatever ends it must then be sent as if it had.
 func isRecallable(r *record.Record, policy *verdict.Policy) bool {
-	return r.Extra.Ruling == "" && !record.IsLink(r.Attribute) && !Reassures(r, policy)
+	return (r.Extra == nil || r.Extra.Ruling == "") && !record.IsLink(r.Attribute) && !Reassures(r, policy)
 }

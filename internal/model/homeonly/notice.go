@@ -42,9 +42,9 @@ func (t *Thing) noticesOwed(shared []record.Record, d dossier, keptByAStore func
 		if abroad.Role == verdict.RoleCopy || !Reassures(allClear, t.policy) {
 			continue
 		}
-		witness, rule := allClear.ID().String(), t.policy.Rule(allClear.Thing, allClear.Attribute)
+		held, rule := t.notices[speaker{network: kept[0].Teller.Network, witness: allClear.ID().String()}], t.policy.Rule(allClear.Thing, allClear.Attribute)
 		if !stands(abroad) {
-			ends = append(ends, withdrawalsOf(t.notices[speaker{network: kept[0].Teller.Network, witness: witness}])...)
+			ends = append(ends, withdrawalsOf(held)...)
 			continue
 		}
 		for k := range kept {
@@ -52,7 +52,7 @@ func (t *Thing) noticesOwed(shared []record.Record, d dossier, keptByAStore func
 			if !mayBeLatest(there[k]) || !mayBeLatest(here[k]) || !said.Sense.Warns() && !rule.RestrictsMore(&said, &shown) {
 				continue
 			}
-			if notice := noticeOf(&kept[k], allClear); !t.ids[notice.ID()].shared {
+			if notice := pastWithdrawals(noticeOf(&kept[k], allClear), held); !t.ids[notice.ID()].shared {
 				owed = append(owed, notice)
 			}
 		}
@@ -74,6 +74,19 @@ func noticeOf(kept, allClear *record.Record) record.Record {
 		Seq:    2*uint64(max(0, kept.Stamp.Latest)) + 1, Stamp: kept.Stamp, ObservedAt: record.NoReading,
 		Extra: &record.Extra{Note: fmt.Sprintf("The source %q has said more of this since, in a report that stays in its network.", by.Source)},
 	}
+}
+
+// pastWithdrawals returns a notice that none of its witness's records ends. An all-clear stands again if what had replaced it is recalled.
+func pastWithdrawals(notice record.Record, held []record.Record) record.Record {
+	for _, end := range slices.SortedFunc(slices.Values(held), func(a, b record.Record) int { return cmp.Compare(a.Seq, b.Seq) }) {
+		if record.IsDoubt(end.Confidence) || end.Seq < notice.Seq {
+			continue
+		}
+		if notice.Seq = end.Seq + 1; end.Stamp.Era == notice.Stamp.Era {
+			notice.Stamp.Earliest, notice.Stamp.Latest = max(notice.Stamp.Earliest, end.Stamp.Earliest), max(notice.Stamp.Latest, end.Stamp.Latest)
+		}
+	}
+	return notice
 }
 
 // withdrawalsOf returns what it takes to end the notices among one witness's records.

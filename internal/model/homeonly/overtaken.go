@@ -87,14 +87,18 @@ func stands(in verdict.Input) bool {
 }
 
 // Owed returns the shareable withdrawals and notices for want of which an all-clear stands abroad, though a store has kept at home what ends it.
+// So it does the withdrawal of a report that is held in both lanes, which may have been kept while that report was recalled.
 func (t *Thing) Owed(keptByAStore func(*record.Record) bool) (owed []record.Record) {
+	mustEndAbroad := func(r record.Record) bool {
+		return Reassures(&r, t.policy) || r.Value.Kind != record.Withdrawn && t.atHome[r.ID()]
+	}
 	for _, d := range t.dossiers {
 		if d.shared == nil {
 			continue
 		}
 		for _, w := range d.withdrawals {
 			if twin := twinOf(w); keptByAStore(&w) && !namesASecret(&w, d, keptByAStore) &&
-				slices.ContainsFunc(t.endedBy(twin, d.shared), func(r record.Record) bool { return Reassures(&r, t.policy) }) {
+				slices.ContainsFunc(t.endedBy(twin, d.shared), mustEndAbroad) {
 				owed, d.shared = append(owed, twin), append(d.shared, twin)
 			}
 		}

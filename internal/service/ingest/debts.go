@@ -17,7 +17,10 @@ const debtsEvery = 30 * time.Second
 
 // SendDebts takes the second look of writes whose stores died before it, until ctx ends. Their senders may never try again.
 // It also releases the held repeats whose originals have come, and keeps up the alarm for the others.
+// After a loss, the store's import points wait for it.
 func (s *Service) SendDebts(ctx context.Context) {
+	store.ReckonWith(s.store, &reckoner{home: s.home})
+	store.RecallerOf(s.store).BeforeReinstating(s.noteReinstated)
 	var books [record.Partitions]debtBook
 	paid := map[string]debtMark{} // under other ids
 	for host.Sleep(ctx, debtsEvery) {
@@ -46,6 +49,7 @@ func (s *Service) SendDebts(ctx context.Context) {
 type debtBook struct {
 	private, home frontier.Frontier // what has been read of each lane
 	things        map[string]*debt  // by stemOfKeepings
+	grown         map[*debt]bool    // those that have had a note or a home-only record since their reader took them out
 }
 
 type debt struct {
@@ -91,22 +95,22 @@ func (b *debtBook) owing(shard store.Shard, home string) ([]string, error) {
 // catchUp takes in the new notes, and finds their things.
 func (b *debtBook) catchUp(shard store.Shard) (err error) {
 	if b.things == nil {
-		b.things = map[string]*debt{}
+		b.things, b.grown = map[string]*debt{}, map[*debt]bool{}
 	}
 	var noted []*debt
 	b.private, err = shard.PrivateBeyond(b.private, keepingsPrefix, func(run []record.Record) {
 		if name := run[0].Thing; strings.HasPrefix(name, keepingsPrefix) {
 			stem := strings.Clone(name[:strings.LastIndexByte(name, '/')+1])
 			d := cmp.Or(b.things[stem], new(debt))
-			b.things[stem], d.paid, noted = d, debtMark{}, append(noted, d)
+			b.things[stem], b.grown[d], d.paid, noted = d, true, debtMark{}, append(noted, d)
 		}
 	})
 	if err != nil || len(b.things) == 0 {
 		return err
 	}
 	name := func(run []record.Record) {
-		if d := b.things[stemOfKeepings(run[0].Thing)]; d != nil && d.thing == "" {
-			d.thing = strings.Clone(run[0].Thing)
+		if d := b.things[stemOfKeepings(run[0].Thing)]; d != nil {
+			d.thing, b.grown[d] = strings.Clone(run[0].Thing), true
 		}
 	}
 	b.home, err = shard.HomeOnlyBeyond(b.home, name)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"example.org/entente/internal/model/homeonly"
 	"example.org/entente/internal/model/record"
@@ -118,6 +119,25 @@ func (s *Service) recallUncrossed(ctx context.Context, shards []store.Shard, fou
 	}
 	_, _ = s.sendOwed(ctx, things) // for an all-clear that has come meanwhile; SendDebts tries again
 	return changed, nil
+}
+
+// noteReinstated has the lookout watch some records anew. Its notes of them may have grown old in the cut, while they passed for recalled.
+func (s *Service) noteReinstated(ctx context.Context, records []record.Record) error {
+	now, err := s.store.Keeper.Now(ctx) // import points go by the like of this, which a store's wall clock may trail
+	if err != nil {
+		return err
+	}
+	minute := now.Era.Label(time.Duration(now.Latest)*time.Millisecond).Unix() / 60
+	var notes []record.Record
+	for i := range records {
+		for _, c := range homeonly.Citations(&records[i], true) {
+			if note := newEarlyNote(records[i].Thing, c); c.Source != "" {
+				note.Minute = max(note.Minute, minute)
+				notes = append(notes, note.record(records[i].Teller))
+			}
+		}
+	}
+	return cmp.Or(s.store.Save(ctx, notes)...)
 }
 
 // owedOnRecall returns the notices and withdrawals that a shard's things will be owed once some twins have taken their records' places.

@@ -49,7 +49,22 @@ type homeIndex struct {
 }
 
 func (x *homeIndex) catchUp(ctx context.Context, shard store.Shard) error {
-	return x.advance(ctx, func(read frontier.Frontier) (frontier.Frontier, error) { return shard.HomeOnlyBeyond(read, x.add) })
+	return x.advance(ctx, func(read frontier.Frontier) (frontier.Frontier, error) {
+		held, err := shard.HomeOnlyBeyond(read, x.add)
+		if err != nil || held.Is(read) {
+			return held, err
+		}
+		twins, err := shard.TwinsBetween(read, held)
+		if err != nil {
+			return read, err
+		}
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		for i := range twins {
+			x.names.AddRecalled(&twins[i])
+		}
+		return held, nil
+	})
 }
 
 func (x *homeIndex) add(run []record.Record) {

@@ -25,7 +25,7 @@ type Excerpt struct {
 func (l *Ledger) Excerpts(held frontier.Frontier, things []string) (excerpts []Excerpt, _ error) {
 	defer l.readers.enter()()
 	if len(held) > 0 {
-		held = withTwins(l.Recalled(held[0].Log.Partition), held)
+		held = l.Marks(held[0].Log.Partition).withTwins(held)
 	}
 	for _, e := range held {
 		var got frontier.Ranges

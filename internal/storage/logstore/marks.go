@@ -18,6 +18,7 @@ import (
 // marks are what a partition's marks say. They never change, and are nil while it has none.
 type marks struct {
 	recalled, crossed frontier.Frontier
+	shown             frontier.Frontier               // those that have crossed, by a private mark
 	things            atomic.Pointer[map[string]bool] // of the recalled records, once they have been read
 }
 
@@ -51,7 +52,8 @@ func (l *Ledger) Marks(p record.Partition) Marks { return Marks{l, p} }
 // readMarks follows the coming of a mark, or of a record that is recalled already. The caller holds the lock.
 func (p *partition) readMarks(home string) {
 	held, before := p.frontier.View(nil), p.recalled()
-	m := &marks{crossed: held.Marked(frontier.Private)}
+	m := &marks{shown: held.Marked(frontier.Private)}
+	m.crossed = m.shown.Plus(held.Reinstated().Spans()...)
 	m.recalled = held.Marked(frontier.Home).Without(m.crossed)
 	p.marks.Store(m)
 	if held.Overlaps(m.recalled.Minus(before)...) {
@@ -158,9 +160,13 @@ func (of Marks) Twins(s frontier.Span) (twins []record.Record, _ error) {
 	return twins, err
 }
 
-// withTwins returns an earlier frontier with the twin of each recalled record in that record's place.
-func withTwins(recalled, held frontier.Frontier) frontier.Frontier {
-	visible := held.Without(recalled)
+// withTwins returns an earlier frontier with the twin of each record that is recalled, or was then, in that record's place.
+func (of Marks) withTwins(held frontier.Frontier) frontier.Frontier {
+	m := of.ledger.partitions[of.partition].marks.Load()
+	if m == nil {
+		return held
+	}
+	visible := held.Without(m.recalled).Without(held.Marked(frontier.Home).Without(held.Reinstated()).Without(m.shown))
 	var twins []frontier.Span
 	for _, span := range held.Minus(visible) {
 		twins = append(twins, span.MarksIn(frontier.Home))
