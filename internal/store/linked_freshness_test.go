@@ -31,13 +31,14 @@ func (n *network) idsAt(count int, stores ...*machine) (ids []string) {
 	return ids
 }
 
+// A restarted store may have forgotten a closure that only an absent one has.
 // Some ids of a pair judge it themselves, and others take their rows from the far one.
 func TestAnExportIsUnconfirmedOnceALinkedIDsPartitionIs(t *testing.T) {
 	const pairs = 8
 	inWorld(t, func(w *world) {
 		n := w.found("norvale", 5)
 		w.boot()
-		reader, behind, rolledBack, gone := n.stores[0], n.stores[2], n.stores[3], n.stores[4]
+		reader, restarted, gone := n.stores[0], n.stores[3], n.stores[4]
 		near, far := n.idsAt(pairs, n.stores[:3]...), n.idsAt(pairs, n.stores[2:]...)
 		request := query.ExportRequest{HomeOnly: true}
 		for i := range pairs {
@@ -46,29 +47,26 @@ func TestAnExportIsUnconfirmedOnceALinkedIDsPartitionIs(t *testing.T) {
 			request.Partitions = append(request.Partitions, record.PartitionOf(near[i]))
 		}
 		time.Sleep(time.Minute)
-		old := rolledBack.disk.Copy()
-		n.sever(behind, rolledBack, memnet.Reset)
-		n.sever(behind, gone, memnet.Reset)
-		time.Sleep(10 * time.Second)
-		for _, id := range far {
-			n.save(n.report("crew", 4, id, "closed"))
-		}
 
 		rows := 0
 		w.must(query.New(reader.Store).Export(w.Context(), request, func(began answer.Freshness, _ []string) {
 			if began.Unconfirmed {
 				w.Fatal("the export begins unconfirmed, so this shows nothing")
 			}
-			n.sever(rolledBack, gone, memnet.Reset)
-			n.restart(rolledBack, backTo(old))
+			n.sever(restarted, gone, memnet.Reset)
+			n.restart(restarted, asItIs)
 			time.Sleep(10 * time.Second)
 			gone.stop()
-			n.sever(behind, rolledBack, memnet.Whole)
+			n.sever(restarted, gone, memnet.Whole)
+			time.Sleep(10 * time.Second)
+			for _, id := range far { // so that another reader's round takes new copies
+				n.save(n.report("patrol", 4, id, "open"))
+			}
 			w.await(time.Minute, func() error { _, err := n.at(reader).Facts(w.Context()); return err })
 		}, func(page answer.Page) error {
 			for _, f := range page.Facts {
-				if rows++; f.Clear || !f.Hazard && !page.Unconfirmed {
-					w.Errorf("%s was closed before the export began, which has it as %v, with clear %t and unconfirmed %t", f.Thing, f.Value, f.Clear, page.Unconfirmed)
+				if rows++; f.Clear || !page.Unconfirmed {
+					w.Errorf("the export has %s with clear %t and unconfirmed %t", f.Thing, f.Clear, page.Unconfirmed)
 				}
 			}
 			return nil
@@ -77,12 +75,10 @@ func TestAnExportIsUnconfirmedOnceALinkedIDsPartitionIs(t *testing.T) {
 			w.Errorf("the export has %d rows, want %d", rows, pairs)
 		}
 
-		n.sever(behind, gone, memnet.Whole)
-		n.sever(rolledBack, gone, memnet.Whole)
 		n.restart(gone, asItIs)
 		w.await(time.Minute, func() error {
 			page, err := n.at(reader).Facts(w.Context(), client.Param("thing", strings.Join(near, ",")))
-			if err == nil && (page.Unconfirmed || slices.ContainsFunc(page.Facts, func(f answer.Summary) bool { return !f.Hazard })) {
+			if err == nil && (page.Unconfirmed || slices.ContainsFunc(page.Facts, func(f answer.Summary) bool { return !f.Clear })) {
 				err = fmt.Errorf("with every store back, the list is %+v", page)
 			}
 			return err

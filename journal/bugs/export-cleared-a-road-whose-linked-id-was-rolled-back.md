@@ -8,6 +8,6 @@
 
 **Fix.** A courier notes each source whose last reply was unconfirmed, and so does the table of twins. Every round asks those again, and while any remains, all its readers are unconfirmed. The mark lies with the copies and not with the round, since another reader's round may have fetched them.
 
-**Test.** `TestAnExportIsUnconfirmedOnceALinkedIDsPartitionIs`.
+**Test.** `TestAnExportIsUnconfirmedOnceALinkedIDsPartitionIs`. As first written it rolled a disk back, and the old code exported all eight closed roads as clear. But in about one run of ten the partition then gave no answer at all, so it now only restarts that store.
 
 **Cost.** While one partition is unconfirmed, every later page of an export at a store that has copies from it is unconfirmed too, as a new export would be.
