@@ -39,6 +39,23 @@ A store that is only asked for hosts' rows counts just the work on hosts. Otherw
 
 A wrong guess was that an export needed no more than that. Its heading is written before its first page, which ended the lines, and the heading alone is too short to be sent. So the first 64 KiB of a stream are held back while the lines go on.
 
+## What was measured
+
+This is an eighth of the storm under the full traffic, on ten cores of an idle machine, with the picture's caches cut to an eighth. The study found that `ef412895` did not end it in 120 s. Each build saved its own storm, and the two merged in turn.
+
+    entente drill --scale 0.125 --partitions 32 --stores 1 --workload field --linked 1 --sample 100 --dir D --link open --writes 5 --reads 1
+    entente drill --dir D --again --link fibre --sample 100 --writes 5000 --reads 1000 --memory 25GiB
+
+| The merge; its import | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| `2d7673ad`, with shared rounds | 43.1; 11.9 s | 49.0; 13.4 s | 39.6; 10.9 s |
+| `8bdd0b6f`, with all this | 54.2; 15.4 s | 70.8; 12.9 s | 39.9; 11.1 s |
+
+Every run ended, and none had a summary. The first of each went on to its check, and passed.
+**No gain is shown, and three runs do not rule out a loss.** The later build has other changes too. With one store a side, and the last rounds of each run under 11 s, little of this work acts there.
+Its gains were measured only in simulated time: a merge that had not ended in ten minutes now ends, a status on five stores takes 17.6 s for 57.6, and a store that is often short of memory takes a backlog in 21 s for 270.
+The full storm has not been run again.
+
 ## What stands in the way
 
 - A round still takes about two thirds of the time that it covers, so lists under full traffic wait for tens of seconds even with no merge.
