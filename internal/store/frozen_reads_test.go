@@ -25,7 +25,8 @@ func TestStoresThatWereFrozenTogetherShowNoOverdueRoadAsClear(t *testing.T) {
 			m.leapt.Add(int64(13 * time.Hour))
 		}
 		for _, m := range n.stores[3:] {
-			m.gate.Store(new(func(r *http.Request) error { // so that each hears first from the other
+			// So each hears first from the other.
+			m.gate.Store(new(func(r *http.Request) error { //nolint:unparam // a gate may refuse, and this one only delays
 				if !slices.ContainsFunc(n.stores[3:], func(other *machine) bool { return strings.Contains(r.URL.Host, other.name) }) {
 					time.Sleep(100 * time.Millisecond)
 				}
