@@ -19,5 +19,5 @@ func (s Shard) Newest(ctx context.Context, key answer.Key, limit int, notesOf []
 // Numbered is History for a thing whose records are numbered as one series: those from a number on, up to about so many bytes.
 // It leaves out no record of a number that it has, or of an earlier one.
 func (s Shard) Numbered(thing string, from uint64, bytes int) ([]record.Record, error) {
-	return s.ledger.Numbered(thing, from, bytes)
+	return logstore.Numbered(s.ledger, thing, from, bytes)
 }

@@ -44,7 +44,7 @@ type upkeep struct {
 func (s *Store) runUpkeep() {
 	now := time.Now()
 	u := upkeep{store: s, looked: now, flushed: now, counted: now, listed: now, scrubber: newScrubber(now), tidy: -1, links: map[string]linkWatch{}}
-	s.Budget.AddCache(s.ledger.ForgetHistories)
+	s.Budget.AddCache(func() { logstore.ForgetHistories(s.ledger) })
 	for wait := time.Duration(0); host.Pause(s.ctx, wait, nil); {
 		worked, err := u.step()
 		switch {

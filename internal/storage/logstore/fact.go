@@ -177,4 +177,4 @@ func (all *chronicles) forgetUsedBy(last time.Time) {
 }
 
 // ForgetHistories frees what Newest has remembered.
-func (l *Ledger) ForgetHistories() { l.chronicles.forgetUsedBy(time.Now()) }
+func ForgetHistories(l *Ledger) { l.chronicles.forgetUsedBy(time.Now()) }

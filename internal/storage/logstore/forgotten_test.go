@@ -26,7 +26,7 @@ func TestRememberedHistoriesCanBeForgotten(t *testing.T) {
 	f.must(errors.Join(f.Append(w.batch(2*longHistory*len(things))), f.Flush()))
 	f.checkNewest(10)
 	remembered := len(f.chronicles.kept)
-	if f.ForgetHistories(); remembered != 1 || len(f.chronicles.kept) != 0 {
+	if ForgetHistories(f.Ledger); remembered != 1 || len(f.chronicles.kept) != 0 {
 		t.Errorf("of %d, %d are left", remembered, len(f.chronicles.kept))
 	}
 	f.checkNewest(10)

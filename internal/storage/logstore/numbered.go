@@ -11,7 +11,7 @@ import (
 
 // Numbered is History for the records with the lowest numbers from one on, up to about so many bytes.
 // It has all of the first number that it finds, and all or none of any other. It holds one block at a time.
-func (l *Ledger) Numbered(thing string, from uint64, most int) ([]record.Record, error) {
+func Numbered(l *Ledger, thing string, from uint64, most int) ([]record.Record, error) {
 	defer l.readers.enter()()
 	pieces, tail, err := l.Marks(record.PartitionOf(thing)).readable(lanesOf(thing), []string{thing})
 	if err != nil {

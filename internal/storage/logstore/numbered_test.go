@@ -22,7 +22,7 @@ func TestNumberedRecordsComeAFewWholeNumbersAtATime(t *testing.T) {
 	}
 	for _, most := range []int{1, 10 * size, 50 * size} {
 		for from := uint64(0); from < numbers; {
-			got, err := f.Numbered(things[0], from, most)
+			got, err := Numbered(f.Ledger, things[0], from, most)
 			if f.must(err); len(got) == 0 || len(got)%each != 0 || len(got) > max(each, most/size) {
 				t.Fatalf("from %d, %d bytes hold %d records", from, most, len(got))
 			}
