@@ -151,7 +151,7 @@ func (a Archives) unlessCarriable(maker string, b block.Block) error {
 // loadQuery admits blocks of one partition.
 func (a Archives) loadQuery() Query[loadRequest, answer.Loaded] {
 	s := a.store
-	return Query[loadRequest, answer.Loaded]{"load", func(_ context.Context, _ []Shard, req loadRequest) (out answer.Loaded, _ error) {
+	return Query[loadRequest, answer.Loaded]{"load", func(ctx context.Context, _ []Shard, req loadRequest) (out answer.Loaded, _ error) {
 		blocks := slices.DeleteFunc(slices.Clone(req.Blocks), func(b block.Block) bool {
 			if req.Maker != s.home && s.Puller.GoesWithout(req.Maker, b.Span.Log) {
 				return true
@@ -165,6 +165,8 @@ func (a Archives) loadQuery() Query[loadRequest, answer.Loaded] {
 		})
 		if req.Backup {
 			s.Losses.CheckRestored(blocks)
+		} else if req.Maker != s.home {
+			_ = s.recaller.Heed(ctx, blocks) // the next drive has them again
 		}
 		spans := block.Spans(blocks)
 		lacking := frontier.Count(s.ledger.Lacks(spans...))

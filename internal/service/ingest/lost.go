@@ -19,14 +19,7 @@ import (
 var alarmRepeatHeld = alarm.Declare("repeat_held", alarm.Ticket)
 
 // lastLoss returns the date of a partition's latest declared loss, or the zero time.
-func (s *Service) lastLoss(p record.Partition) (date time.Time) {
-	for _, l := range s.store.Board.State().Losses() {
-		if slices.Contains(l.Partitions, p) && l.Date().After(date) {
-			date = l.Date()
-		}
-	}
-	return date
-}
+func (s *Service) lastLoss(p record.Partition) time.Time { return store.LastLoss(s.store, p) }
 
 // A missing report is the original of a repeat, and is not known to be held on the repeat's thing.
 type missing struct {
