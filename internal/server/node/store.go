@@ -122,7 +122,7 @@ func (n *Node) openStore(c Config) (err error) {
 	n.Alarms.Watch(alarmSignOnOff, n.signOnAlarms)
 	n.Alarms.Watch(alarmMemoryShort, func() map[string]string {
 		if err := c.Budget.Room(); err != nil {
-			return map[string]string{"memory": fmt.Sprintf("this store takes no writes or imports (%v). If that lasts, raise --memory or add stores.", err)}
+			return map[string]string{"memory": fmt.Sprintf("this store takes no imports, and no writes but small warnings (%v). If that lasts, raise --memory or add stores.", err)}
 		}
 		return nil
 	})

@@ -38,14 +38,6 @@ func (h hook) checkWatch() error {
 	return nil
 }
 
-// watched returns all that is now in a hook's queue or watch.
-func (s *Service) watched(ctx context.Context, h hook) ([]query.OpenCase, error) {
-	if w, watches := h.watch(); watches {
-		return s.reader.Watched(ctx, w)
-	}
-	return s.reader.OpenCases(ctx, h.HomeOnly)
-}
-
 // alert is escalation for a watch. It also returns what some of its facts had said at a time when they were no news.
 func (s *Service) alert(ctx context.Context, h hook, n *news, head answer.Notice, quiet time.Time) (*answer.Alert, map[answer.CaseID]answer.State, error) {
 	w, _ := h.watch()

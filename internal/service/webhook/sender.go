@@ -188,16 +188,15 @@ func (s *sender) catchUp(ctx context.Context) error {
 // look returns the next message, which it has recorded as meant, or nil if there is no news.
 func (s *sender) look(ctx context.Context) (*message, error) {
 	began, restricts := time.Now(), s.restrictions()
-	queue, err := s.service.watched(ctx, s.hook)
-	if err != nil {
-		return nil, err
-	}
 	a, losses := &s.account, s.service.reader.Losses()
 	known, sent := a.told, a.sent
 	if !a.heard[losses] { // the record may have lost messages that arrived
 		known = known.inDoubt()
 	}
-	n := known.news(queue, s.halvings)
+	n, err := s.service.newsFor(ctx, s.hook, known, s.halvings)
+	if err != nil {
+		return nil, err
+	}
 	if len(n.falls) > 0 {
 		if err := a.note(ctx, s.service, fellAttribute, pack(n.falls)); err != nil || a.sent != sent {
 			return nil, err

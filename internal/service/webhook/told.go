@@ -92,13 +92,6 @@ func (t told) look(halvings int) *look {
 	}
 }
 
-// news is a whole look.
-func (t told) news(queue []query.OpenCase, halvings int) news {
-	l := t.look(halvings)
-	l.take(queue)
-	return l.end()
-}
-
 func (n *news) full() bool { return len(n.changes) >= maxChanges }
 
 func (l *look) take(cases []query.OpenCase) {

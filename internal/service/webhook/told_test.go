@@ -18,8 +18,15 @@ func queueOf(n int) []query.OpenCase {
 	return queue
 }
 
+// news is a whole look.
+func (t told) news(queue []query.OpenCase) news {
+	l := t.look(0)
+	l.take(queue)
+	return l.end()
+}
+
 func (t told) tell(queue []query.OpenCase) news {
-	n := t.news(queue, 0)
+	n := t.news(queue)
 	t.lower(pack(n.falls))
 	t.apply(pack(n.changes))
 	return n
@@ -70,9 +77,9 @@ func TestAnUnconfirmedMessageLeavesNoCaseUntold(t *testing.T) {
 		for _, c := range []struct{ before, meant []query.OpenCase }{{nil, open}, {open, nil}} {
 			known := told{}
 			known.tell(c.before)
-			meant := known.news(c.meant, 0)
+			meant := known.news(c.meant)
 			known.apply(pack(known.doubts(meant.changes)))
-			if again := known.news(c.meant, 0); !slices.Equal(again.changes, meant.changes) {
+			if again := known.news(c.meant); !slices.Equal(again.changes, meant.changes) {
 				t.Errorf("with no change since, %d changes became %d others", len(meant.changes), len(again.changes))
 			}
 			back := known.tell(c.before)
@@ -80,7 +87,7 @@ func TestAnUnconfirmedMessageLeavesNoCaseUntold(t *testing.T) {
 				t.Errorf("after %d were raised and %d closed and all changed back, %d are raised and %d closed, %d by name",
 					meant.raised, meant.closed, back.raised, back.closed, len(back.closedIDs))
 			}
-			if n := known.news(c.before, 0); len(n.changes) > 0 {
+			if n := known.news(c.before); len(n.changes) > 0 {
 				t.Errorf("%d cases stay in doubt", len(n.changes))
 			}
 		}
@@ -90,7 +97,7 @@ func TestAnUnconfirmedMessageLeavesNoCaseUntold(t *testing.T) {
 func TestAMessageThatMayHaveComeLateIsCorrected(t *testing.T) {
 	known, queue := told{}, queueOf(2)
 	known.tell(queue)
-	late := known.news(nil, 0)
+	late := known.news(nil)
 	known.tell(queue[:1])
 	known.apply(pack(known.doubts(known.contradicted(late.changes))))
 	if n := known.tell(queue[:1]); n.raised != 1 || !n.describe[queue[0].ID] || n.closed != 0 {
@@ -127,7 +134,7 @@ func TestACaseThatFlapsWhileAMessageIsComposedIsStillNews(t *testing.T) {
 	queue := []query.OpenCase{{ID: fact.CaseID(), Rank: 14_041}}
 	for _, found := range [][]answer.Summary{nil, {fact}} {
 		known := told{}
-		n := known.news(queue, 0)
+		n := known.news(queue)
 		n.describedAs(found)
 		if known.apply(pack(n.changes)); n.raised != len(found) || !known.tell(queue).describe[fact.CaseID()] {
 			t.Errorf("after it was found as %v, and raised %d times, it is no news", found, n.raised)
@@ -139,7 +146,7 @@ func BenchmarkNoNews(b *testing.B) {
 	known, queue := told{}, queueOf(250_000)
 	known.tell(queue)
 	for b.Loop() {
-		known.news(queue, 0)
+		known.news(queue)
 	}
 }
 
@@ -149,7 +156,7 @@ func TestAReceiverEndsEqualToTheQueue(t *testing.T) {
 		rng, known, tickets := rand.New(rand.NewPCG(seed, 1)), told{}, map[string]standing{}
 		var queue []query.OpenCase
 		send := func(arrives, recorded bool) {
-			n := known.news(queue, 0)
+			n := known.news(queue)
 			known.lower(pack(n.falls))
 			known.apply(pack(known.doubts(n.changes)))
 			for _, c := range queue {
@@ -183,7 +190,7 @@ func TestAReceiverEndsEqualToTheQueue(t *testing.T) {
 }
 
 func TestACaseThatGoesWhileAMessageIsComposedIsNotCountedAsOpen(t *testing.T) {
-	n := told{}.news([]query.OpenCase{{ID: 1, Rank: 1}}, 0)
+	n := told{}.news([]query.OpenCase{{ID: 1, Rank: 1}})
 	if n.describedAs(nil); n.open != 0 {
 		t.Errorf("%d are open, and no later message would correct that", n.open)
 	}
