@@ -186,7 +186,7 @@ func TestNamesAreasTotalsAndTheReport(t *testing.T) {
 		b.press("s")
 		b.click("a", "Situation report")
 		const framed = `document.querySelector("iframe")?.contentWindow`
-		for _, text := range []string{"Free beds in open shelters: 163", "Hazards: 42", "The link to tessaly is up", markup} {
+		for _, text := range []string{"Free beds in open shelters: at least 163 (60 contested", "Hazards: 42", "The link to tessaly is up", markup} {
 			b.until(framed+`.document.body?.textContent.includes(%s)`, text)
 		}
 		b.until(`((w) => w.getComputedStyle(w.document.querySelector("table")).borderCollapse === "collapse" && !w.document.images.length)(` + framed + `)`)

@@ -40,6 +40,8 @@ func (all rows) String() (lines string) {
 
 func isHazard(f answer.Summary) bool { return f.Hazard }
 
+func mayBeHazard(f answer.Summary) bool { return f.Hazard || f.Unlisted }
+
 func isHomeOnly(f answer.Summary) bool { return f.HomeOnly }
 
 // isFirst reports whether a row is that under which its thing is counted.
@@ -286,11 +288,11 @@ func (r *receiver) differs(n *network, singles rows) string {
 		return fmt.Sprintf("the webhook has told of %d cases, %v, and the queue is %v", queue.open, queue.cases, cases)
 	}
 	for k := range alerts.hazards {
-		if !singles[k].Hazard {
+		if !mayBeHazard(singles[k]) {
 			return fmt.Sprintf("the webhook has not ended %v, which is %s", k, text(singles[k]))
 		}
 	}
-	standing := singles.only(isHazard).only(isFirst)
+	standing := singles.only(mayBeHazard).only(isFirst)
 	for k, f := range standing {
 		if !slices.ContainsFunc(append(f.SameAs, f.Thing), func(id string) bool { return alerts.hazards[answer.Key{Thing: id, Attribute: k.Attribute}] }) {
 			return "the webhook has not told of " + text(f)
