@@ -52,6 +52,9 @@ func TestUpgradedNetworksGoOnWhereTheyStopped(t *testing.T) {
 		if slices.Contains(releasesWithState, s.release) { // whose Tessaly keeps a kind to itself
 			s.expect(`entente share set lab/networks/tessaly --kind substation --with all`)
 		}
+		if s.release == firstWithAdmissions { // whose Norvale has declined one, which the carried file must not bring
+			s.expect(`! entente why meter/1 && entente share accept lab/networks/norvale --kind meter`)
+		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		must(s.lab.Agreement(ctx, s.lab.Select("", lab.Store)))(t)
