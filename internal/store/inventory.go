@@ -56,6 +56,9 @@ func listQuery(s *Store) Query[inventory.Scope, catalog.Listing] {
 			if !s.standing.Ready(s.layout(), shard.Partition) {
 				return out, peers.NotReady(s.name)
 			}
+			if scope != inventory.Whole {
+				out.Creditors = s.creditors(out.Creditors, shard.Partition)
+			}
 			held := s.frontier(shard.Partition, func(log frontier.Log) bool { return scope.Has(s.home, log) })
 			if scope != inventory.Whole {
 				held = held.Without(s.ledger.Recalled(shard.Partition))

@@ -54,7 +54,7 @@ func TestANoticeIsGivenAgainWhenWhatEndedItIsRecalled(t *testing.T) {
 		s.exchange(partner)
 		w.cut(home, partner, memnet.Reset)
 		s.confide(1)
-		time.Sleep(5 * time.Minute)
+		time.Sleep(90 * time.Second)
 		s.say(s.desk, s.citing(11, "road/1", 1))
 		s.say(s.desk, s.citing(12, "road/2", 1))
 		time.Sleep(time.Second)
@@ -65,10 +65,11 @@ func TestANoticeIsGivenAgainWhenWhatEndedItIsRecalled(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.confide(2)
 		w.cut(home, partner, memnet.Whole)
+		isNotice := func(in client.Input) bool { return in.Doubt && in.Role != "replaced" }
 		for range 2 {
 			s.exchange(partner)
 			for _, thing := range []string{"road/1", "road/2"} {
-				if f := partner.fact(thing); f.Clear || f.Rank == 0 || f.Value != client.Text("open") {
+				if f := partner.fact(thing); f.Clear || f.Rank == 0 || f.Value != client.Text("open") || !slices.ContainsFunc(f.Inputs, isNotice) {
 					w.Errorf("the partner shows %+v", f)
 				}
 			}

@@ -8,6 +8,6 @@
 
 **Fix.** A notice takes a number above its witness's withdrawals, and no earlier bounds than theirs. With only the earliest bound raised, the first withdrawal read as later than the second, and queued the road after a new all-clear.
 
-**Test.** `TestANoticeIsGivenAgainWhenWhatEndedItIsRecalled`.
+**Test.** `TestAnAllClearThatStandsAgainIsQueuedAgain`. `TestANoticeIsGivenAgainWhenWhatEndedItIsRecalled` has whole stores, and showed the fault of the bounds, but passes without the fix.
 
 **Cost.** A replica that has a notice's withdrawal, and lacks its reason, may give one more notice. The next round withdraws it.

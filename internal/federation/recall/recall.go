@@ -42,6 +42,7 @@ type Recaller struct {
 
 	reinstating atomic.Pointer[func(context.Context, []record.Record) error]
 	budgets     [record.Partitions]atomic.Pointer[rate.Limiter]
+	turns       [record.Partitions]atomic.Pointer[chan struct{}]
 	rounds      atomic.Int64 // of questions, which go to gateways and stores in turn
 }
 
@@ -58,6 +59,26 @@ func (r *Recaller) Uncrossed(ctx context.Context, some []logstore.Placed) ([]log
 	return r.sift(ctx, some, patience)
 }
 
+// Turn waits until no other caller is between Twins and the saving of its marks, in the partitions of some records.
+// Each would otherwise fill the same room.
+func (r *Recaller) Turn(some []logstore.Placed) (end func()) {
+	var taken record.PartitionSet
+	for _, at := range some {
+		taken[at.Span.Log.Partition] = true
+	}
+	parts := record.PartitionsWhere(func(p record.Partition) bool { return taken[p] })
+	for _, p := range parts {
+		turn := make(chan struct{}, 1)
+		r.turns[p].CompareAndSwap(nil, &turn)
+		*r.turns[p].Load() <- struct{}{}
+	}
+	return func() {
+		for _, p := range parts {
+			<-*r.turns[p].Load()
+		}
+	}
+}
+
 // Twins returns the marks that recall as many of some records as may be now, for the Writer to save.
 // A recall has its partition's picture made again, which any source could ask for without end. So each partition has a budget.
 func (r *Recaller) Twins(some []logstore.Placed) (marks []logstore.Placed) {
@@ -69,8 +90,10 @@ func (r *Recaller) Twins(some []logstore.Placed) (marks []logstore.Placed) {
 				room[p] = 0
 			}
 		}
-		if room[p] > 0 {
-			room[p]--
+		if again := r.Ledger.Recalled(p).Overlaps(at.Span); again || room[p] > 0 {
+			if !again {
+				room[p]--
+			}
 			marks = append(marks, logstore.Placed{Span: at.Span.MarksIn(frontier.Home), Record: key.Kept(at.Record)})
 		}
 	}

@@ -41,7 +41,7 @@ func (s *Service) recall(ctx context.Context, notes []earlyNote) (map[string]out
 		}
 		req[p][note.Thing] = append(req[p][note.Thing], note.original())
 	}
-	replies, err := s.recallQuery().AskEach(ctx, s.store, slices.Sorted(maps.Keys(req)), req)
+	replies, err := s.recallQuery().AskFirst(ctx, s.store, slices.Sorted(maps.Keys(req)), req)
 	outcomes := map[string]outcome{}
 	for _, reply := range replies {
 		maps.Copy(outcomes, reply)
@@ -92,33 +92,43 @@ func (s *Service) findRecallable(shard store.Shard, things map[string][]homeonly
 // recallUncrossed returns the partitions in which it has recalled any of some records. Each is then as if a store had kept it at home
 // from the start. No receipt waits for what its source's all-clears are then owed, so that is saved first, with its note of keeping.
 func (s *Service) recallUncrossed(ctx context.Context, shards []store.Shard, found []logstore.Placed, outcomes map[string]outcome) (changed record.PartitionSet, _ error) {
-	recaller := store.RecallerOf(s.store)
-	found, err := recaller.Uncrossed(ctx, found)
+	found, err := store.RecallerOf(s.store).Uncrossed(ctx, found)
 	if err != nil || found == nil {
 		return changed, err
 	}
 	for _, at := range found {
 		outcomes[at.Record.Thing] = outcome{Exposed: true, Pending: true}
 	}
+	things, err := s.markInTurn(ctx, shards, found)
+	if err != nil {
+		return changed, err
+	}
+	for _, thing := range things {
+		changed[record.PartitionOf(thing)] = true
+	}
+	_, _ = s.sendOwed(ctx, things) // for an all-clear that has come meanwhile; SendDebts tries again
+	return changed, nil
+}
+
+// markInTurn recalls as many of some records as may be now, and returns their things.
+func (s *Service) markInTurn(ctx context.Context, shards []store.Shard, found []logstore.Placed) ([]string, error) {
+	recaller := store.RecallerOf(s.store)
+	defer recaller.Turn(found)()
 	marks := recaller.Twins(found)
 	notes, things := make([]record.Record, len(marks)), make([]string, len(marks))
 	for i, twin := range marks {
-		notes[i], things[i], changed[twin.Span.Log.Partition] = noteOfKeeping(&twin.Record), twin.Record.Thing, true
+		notes[i], things[i] = noteOfKeeping(&twin.Record), twin.Record.Thing
 	}
 	for _, shard := range shards {
 		owed, err := owedOnRecall(shard, s.store.Policy(), marks)
 		if notes = append(notes, owed...); err != nil {
-			return changed, err
+			return nil, err
 		}
 	}
 	if err := cmp.Or(s.store.Save(ctx, notes)...); err != nil {
-		return changed, err
+		return nil, err
 	}
-	if err := recaller.Writer.Mark(marks); err != nil {
-		return changed, err
-	}
-	_, _ = s.sendOwed(ctx, things) // for an all-clear that has come meanwhile; SendDebts tries again
-	return changed, nil
+	return things, recaller.Writer.Mark(marks)
 }
 
 // noteReinstated has the lookout watch some records anew. Its notes of them may have grown old in the cut, while they passed for recalled.
