@@ -169,6 +169,8 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [Guest layers](guest-layers.md)
 - [Hosts at the partner's id](hosts-at-the-partners-id.md)
 - [Rounds that lists share](shared-rounds.md)
+- [Ending the real storm](ending-the-real-storm.md)
+- [Own claims and loans](own-claims-and-loans.md)
 - [Testing and showing linked ids](testing-linked-ids.md)
 
 ## The picture and its memory
@@ -272,6 +274,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [A second look at checks that their code's authors changed](checking-the-checks.md)
 - [Ten minutes of fuzzing for each parser](fuzzing.md)
 - [Quick and steady tests](quick-and-steady-tests.md)
+- [Tests of real nodes run by themselves](real-nodes-by-themselves.md)
 
 ## Past measurements
 
