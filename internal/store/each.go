@@ -10,7 +10,16 @@ import (
 // AskEach is Ask for a write, whose partitions succeed or fail apart. With an error it still
 // returns the responses of those that were answered. An open loss does not stop it: see Lost.
 func (q Query[Req, Resp]) AskEach(ctx context.Context, s *Store, parts []record.Partition, req Req) ([]Resp, error) {
-	replies, _, err := q.gather(ctx, s, s.QuickHolder, queryRequest[Req]{Partitions: parts, Request: req})
+	return q.askEach(ctx, s, s.QuickHolder, parts, req)
+}
+
+// AskFirst is AskEach of each partition's first working replica, so that as a rule one store decides for it.
+func (q Query[Req, Resp]) AskFirst(ctx context.Context, s *Store, parts []record.Partition, req Req) ([]Resp, error) {
+	return q.askEach(ctx, s, func(p record.Partition) string { return s.peers.First(s.layout().Now.Replicas(p)) }, parts, req)
+}
+
+func (q Query[Req, Resp]) askEach(ctx context.Context, s *Store, prefer func(record.Partition) string, parts []record.Partition, req Req) ([]Resp, error) {
+	replies, _, err := q.gather(ctx, s, prefer, queryRequest[Req]{Partitions: parts, Request: req})
 	responses := make([]Resp, len(replies))
 	for i := range replies {
 		responses[i] = replies[i].Response

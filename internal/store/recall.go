@@ -1,8 +1,6 @@
 package store
 
 import (
-	"context"
-
 	"example.org/entente/internal/federation/recall"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -11,16 +9,6 @@ import (
 
 // RecallerOf returns a store's.
 func RecallerOf(s *Store) *recall.Recaller { return s.recaller }
-
-// AskFirst is AskEach of each partition's first working replica, so that as a rule one store decides for it.
-func (q Query[Req, Resp]) AskFirst(ctx context.Context, s *Store, parts []record.Partition, req Req) (responses []Resp, _ error) {
-	first := func(p record.Partition) string { return s.peers.First(s.layout().Now.Replicas(p)) }
-	replies, _, err := q.gather(ctx, s, first, queryRequest[Req]{Partitions: parts, Request: req})
-	for _, reply := range replies {
-		responses = append(responses, reply.Response)
-	}
-	return responses, err
-}
 
 // Recallable is logstore.Marks.Recallable.
 func (s Shard) Recallable(wanted map[string][]record.ID) ([]logstore.Placed, error) {

@@ -89,7 +89,7 @@ var mutations = map[string]mutation{
 	// A repeat whose original proves home-only is not recalled.
 	"no-recall": {"TestEarlyRepeatsUnderFaults", "wanted[thing] = ids", "_ = ids"},
 	// A repeat that was recalled after it had crossed is not reinstated.
-	"no-reinstating": {"TestEarlyRepeatsUnderFaults", "!shown[at.Record.ID()] {", "true || !shown[at.Record.ID()] {"},
+	"no-reinstating": {"TestEarlyRepeatsUnderFaults", "!shown[at.Record.ID()]:", "true || !shown[at.Record.ID()]:"},
 	// A device's clock is trusted not to drift.
 	"no-drift": {anyStory, "(1e6 + DevicePPM)", "1e6"},
 }
