@@ -152,8 +152,9 @@ func TestABulkRulingTellsWhatItLeavesOut(t *testing.T) {
 		report(b.t, l, "tessaly", "cyclist", 2, status("bridge/1299", "closed"))
 		l.Settle()
 		b.click("button", "Rule on these")
-		b.see("dialog button", "Save 300 rulings") // each on its most cautious value
+		b.see("dialog button", "Save 297 rulings") // each on its most cautious value
 		b.pick("as", "open")
+		b.see("dialog", "297 would lose a hazard")
 		b.see("dialog button", "Save 297 rulings")
 		b.see(".preview details:first-child[open]", "left out", "since you ticked it", "bridge/1050", "bridge/1200", "bridge/1299")
 		b.fits("three are left out")

@@ -2,34 +2,32 @@ import { useState } from "preact/hooks";
 import type { Observation } from "../outbox/outbox";
 import { messageOf, outbox } from "./device";
 import { distance } from "./find";
-import { keep, recall } from "./kept";
+import { amend, recallList } from "./kept";
 import { Known } from "./known";
 import { metres, type Place, type Point } from "./places";
 import { choicesFor, numberOf, words, type Choices } from "./vocabulary";
 
-type Props = { place: Place; isNew: boolean; here?: Point; vocabulary: Choices[]; mayRead: boolean; done: () => void };
+type Props = { place: Place; isNew: boolean; here?: Point; vocabulary: Choices[]; mayRead: boolean; done: (homeOnly: boolean) => void };
 
 const mostNoteBytes = 64 << 10;
 
 type Draft = { note: string; homeOnly: boolean };
 
 /** What has been written of each thing and not yet reported, so that neither a look at another screen nor a reload loses it. */
-const drafts = () => new Map(recall<[string, Draft][]>("drafts"));
+const drafts = () => new Map(recallList<[string, Draft]>("drafts"));
 
 function setDraftOf(thing: string, draft?: Draft) {
-  const all = drafts();
-  if (draft && (draft.note || draft.homeOnly)) all.set(thing, draft);
-  else if (!all.delete(thing)) return;
-  void keep("drafts", [...all]);
+  const own: [string, Draft][] = draft && (draft.note || draft.homeOnly) ? [[thing, draft]] : [];
+  amend<[string, Draft]>("drafts", (all) => [...all.filter(([other]) => other !== thing), ...own]);
 }
 
-/** Makes one report on a thing. A new thing also gets its name and position, which stay home if the report does. */
+/** Makes one report on a thing. A new thing also gets its name and position, which stay home if the report does, and go with the first report that is shared. */
 export function Form({ place, isNew, here, vocabulary, mayRead, done }: Props) {
   const all = choicesFor(vocabulary, place.thing);
   const [attribute, setAttribute] = useState<string>();
   const [value, setValue] = useState<Observation["value"]>();
   const [typed, setTyped] = useState("");
-  const [draft, setDraft] = useState(drafts().get(place.thing) ?? { note: "", homeOnly: false });
+  const [draft, setDraft] = useState(drafts().get(place.thing) ?? { note: "", homeOnly: !!place.homeOnly });
   const write = (change: Partial<typeof draft>) => {
     setDraftOf(place.thing, { ...draft, ...change });
     setDraft({ ...draft, ...change });
@@ -47,13 +45,14 @@ export function Form({ place, isNew, here, vocabulary, mayRead, done }: Props) {
     if (said === undefined || tooLong || storing) return;
     const form = new FormData(event.target as HTMLFormElement);
     setStoring(true);
-    const at = form.has("here") ? here : isNew ? place.position : undefined;
+    const introduces = isNew || (!!place.homeOnly && !draft.homeOnly);
+    const at = form.has("here") ? here : introduces ? place.position : undefined;
     const about = { thing: place.thing, home_only: draft.homeOnly || undefined, location: at && { type: "Point", coordinates: [at.lon, at.lat] } };
     const report = () => outbox.report({ ...about, attribute: choices.attribute, value: said, note: draft.note.trim() || undefined });
     // The name goes first, so that an alert has it, and so that a failure of either leaves the report unmade.
-    (isNew ? outbox.report({ ...about, attribute: "name", value: place.name }).then(report) : report()).then(() => {
+    (introduces ? outbox.report({ ...about, attribute: "name", value: place.name }).then(report) : report()).then(() => {
       setDraftOf(place.thing);
-      done();
+      done(draft.homeOnly);
     }, (err) => {
       setStoring(false);
       setError(`This report is NOT stored. Pass it on by radio. The phone says: ${messageOf(err)}`);

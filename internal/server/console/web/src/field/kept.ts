@@ -21,5 +21,18 @@ export async function keep(name: Name, value: unknown) {
   await transact(database, "readwrite", ({ settings }) => result(settings.put(value, name))).catch(() => {});
 }
 
+/** Changes a list as it is on the disk, where another tab may have changed it since this page read it. Returns this page's own, changed likewise. */
+export function amend<T>(name: Name, change: (list: T[]) => T[]) {
+  const now = change(listOf<T>(kept.get(name)));
+  kept.set(name, now);
+  transact(database, "readwrite", async ({ settings }) => result(settings.put(change(listOf<T>(await result(settings.get(name)))), name))).catch(() => {});
+  return now;
+}
+
+export const recallList = <T>(name: Name) => listOf<T>(kept.get(name));
+
+/** An earlier release kept one new thing, where there is now a list. */
+const listOf = <T>(value: unknown) => (Array.isArray(value) ? value : value ? [value] : []) as T[];
+
 /** Forgets the things, and the notes on them that were not sent. The treaty's values stay, since they are the same for everyone and no report can be made without them. */
 export const forget = () => Promise.all(names.filter((name) => name !== "vocabulary").map((name) => keep(name, undefined)));

@@ -6,7 +6,7 @@ import { explain, hasExpired, useDevice, type Device } from "./device";
 import { Enrol, finishSignIn } from "./enrol";
 import { Find } from "./find";
 import { Form } from "./form";
-import { keep, load, recall } from "./kept";
+import { amend, load, recallList } from "./kept";
 import { useCarried, usePosition, type Place } from "./places";
 import { Reports, Tally } from "./reports";
 import { ignoreDoubleTaps } from "./taps";
@@ -41,10 +41,10 @@ function Crew({ device, member, route, installed }: { device: Device; member: Me
   const position = usePosition();
   const { carried, elsewhere } = useCarried(mayList && connected, position.here);
   const vocabulary = useVocabulary(connected);
-  const [recent, setRecent] = useState(() => recall<Place[]>("recent") ?? []);
+  const [recent, setRecent] = useState(() => recallList<Place>("recent"));
   const [chosen, setChosen] = useState<Place>();
-  const [made, setMade] = useState(() => recall<Place | null>("made")); // the new thing that has yet to be reported on
-  const hold = (place: Place | null) => (void keep("made", place), setMade(place));
+  const [made, setMade] = useState(() => recallList<Place>("made")); // the new things that have yet to be reported on
+  const hold = (place: Place) => setMade(amend<Place>("made", (all) => [place, ...all].slice(0, 200)));
   const known = useMemo(() => [...new Map([...recent, ...(carried ?? [])].map((place) => [place.thing, place])).values()], [recent, carried]);
   const thing = route.get("thing");
   const addressOf = (place: Place) => `#${new URLSearchParams({ thing: place.thing })}`;
@@ -54,15 +54,15 @@ function Crew({ device, member, route, installed }: { device: Device; member: Me
   };
 
   if (thing) {
-    const place = [made, chosen, ...known].find((p) => p?.thing === thing) ?? { thing };
-    const done = () => {
-      const now = [place, ...recent.filter((p) => p.thing !== thing)].slice(0, 200);
-      void keep("recent", now);
-      setRecent(now);
-      if (place === made) hold(null);
+    const place = [...made, ...recent.filter((p) => p.homeOnly), chosen, ...known].find((p) => p?.thing === thing) ?? { thing };
+    const isNew = made.includes(place);
+    const others = (all: Place[]) => all.filter((p) => p.thing !== thing);
+    const done = (homeOnly: boolean) => {
+      setRecent(amend<Place>("recent", (all) => [{ ...place, homeOnly: homeOnly && (isNew || place.homeOnly) }, ...others(all)].slice(0, 200)));
+      setMade(amend("made", others));
       location.replace("#");
     };
-    return <><Back /><Form key={thing} place={place} isNew={place === made} here={position.here} vocabulary={vocabulary} mayRead={member.role === "officer"} done={done} /></>;
+    return <><Back /><Form key={thing} place={place} isNew={isNew} here={position.here} vocabulary={vocabulary} mayRead={member.role === "officer"} done={done} /></>;
   }
   if (route.has("new")) {
     return <><Back /><Describe known={known} vocabulary={vocabulary} position={position} choose={choose} make={(place) => (hold(place), location.replace(addressOf(place)))} /></>;

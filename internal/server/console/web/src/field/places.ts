@@ -3,7 +3,8 @@ import { outbox } from "./device";
 import { keep, recall } from "./kept";
 
 export type Point = { lon: number; lat: number };
-export type Place = { thing: string; name?: string; position?: Point };
+/** A place is homeOnly if this phone made it, and has shared no report on it. */
+export type Place = { thing: string; name?: string; position?: Point; homeOnly?: boolean };
 type Carried = { places: Place[]; at: number; around?: Point };
 
 /** How many things the phone carries, and when it fetches them again. */

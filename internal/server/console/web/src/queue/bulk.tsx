@@ -25,13 +25,12 @@ function sharedValues(terms: Terms | undefined, entries: BulkEntry[]) {
   return (lists[0] ?? []).filter((v) => typeof v === "string").filter((v) => lists.every((list) => list.includes(v)));
 }
 
-/** Leaves out an entry whose inputs are not those that it was ticked with. Only its most cautious value heeds a new report, and none heeds a new ruling. */
-function unlessChanged(result: BulkResult, ticked: string | undefined, mostCautious: boolean): BulkResult {
+/** Leaves out an entry whose inputs are not those that it was ticked with. */
+function unlessChanged(result: BulkResult, ticked: string | undefined): BulkResult {
   const { before } = result;
   // The digest of a fact that rests on a summary goes on with more.
   if (ticked === undefined || !before || (before.rank && before.inputs_digest.startsWith(ticked))) return result;
   const decided = !before.rank || before.inputs.some((i) => i.ruling);
-  if (mostCautious && !decided) return result;
   return { ...result, after: undefined, error: decided ? "it has been settled or ruled on since you ticked it" : "a new report has come since you ticked it, so open it and read that" };
 }
 
@@ -66,7 +65,7 @@ export function Bulk({ entries, author, undo = false, sent, closed }: Props) {
     send(entries.map((e, i) => ({ ...e, seen: e.seen ?? seen.current[i], value: value || undefined })), { undo, lasts_seconds: Number(lasts), dry_run: true }, author.token, attempt.signal)
       .then((results) => {
         if (!attempt.signal.aborted) results.forEach((r, i) => (seen.current[i] ??= r.seen));
-        show({ results: results.map((r, i) => unlessChanged(r, entries[i]?.inputs_digest, !value)) });
+        show({ results: results.map((r, i) => unlessChanged(r, entries[i]?.inputs_digest)) });
       }, (error: unknown) => show({ error }));
     return () => attempt.abort();
   }, [entries, value, lasts, undo, author.token, tries]);
