@@ -252,8 +252,18 @@ func TestCarryingTheDifference(t *testing.T) {
 		}
 
 		w.cut(a, b, memnet.Whole)
-		if w.await(time.Minute, b.imported(a, a.now())); b.status().Imports[a.name].Carried {
-			w.Error("a point from the link is labelled as carried")
+		healed := a.now()
+		for _, m := range b.stores { // each learns of the link's point in its own time
+			w.await(time.Minute, func() error {
+				status, err := b.at(m).Status(w.Context())
+				w.must(err)
+				if point := status.Imports[a.name]; point.AsOf == nil || !point.AsOf.After(healed) {
+					return fmt.Errorf("%s has the point %v", m.name, point.AsOf)
+				} else if point.Carried {
+					w.Errorf("at %s a point from the link is labelled as carried", m.name)
+				}
+				return nil
+			})
 		}
 	})
 }
