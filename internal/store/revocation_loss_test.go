@@ -24,5 +24,18 @@ func TestASourceThatIsRevokedAfterALossIsRevokedByName(t *testing.T) {
 		if state := a.stores[0].Board.State(); len(state.Disclosure(a.identity(), "thief", true)) > 0 {
 			w.Error("partners are told only an alias")
 		}
+
+		// Once the partner's copies are back, home can tell again.
+		informant, secret := a.sender(w, "informant"), closureOf(1, "bridge/2", nil)
+		secret.HomeOnly = true
+		_, err = informant("b", secret)
+		w.must(err)
+		w.cut(a, b, memnet.Whole)
+		w.await(time.Minute, a.imported(b, b.now()))
+		time.Sleep(time.Minute)
+		w.must(a.api().Revoke(w.Context(), "informant"))
+		if state := a.stores[0].Board.State(); len(state.Disclosure(a.identity(), "informant", true)) == 0 {
+			w.Error("partners are told the name of a source that has shared nothing")
+		}
 	})
 }

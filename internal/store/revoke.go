@@ -14,9 +14,7 @@ func (s *Store) Revoke(ctx context.Context, name string, source, disclose bool) 
 	if err := s.Board.Publish(ctx, s.Board.State().HomeRevocation(s.Identity, name, source)); err != nil {
 		return err
 	}
-	// Only partners may have a report that a loss has taken.
-	mayHaveLost := len(s.Board.State().Losses())+len(s.Board.State().Suspicions()) > 0
-	disclose = disclose || source && (mayHaveLost || s.anyShares(ctx, name))
+	disclose = disclose || source && (s.partnersMayHoldMore() || s.anyShares(ctx, name))
 	state := s.Board.State()
 	docs := state.Disclosure(s.Identity, name, disclose)
 	for _, doc := range docs {
@@ -25,6 +23,19 @@ func (s *Store) Revoke(ctx context.Context, name string, source, disclose bool) 
 		}
 	}
 	return s.Board.Publish(ctx, append(docs, state.RevocationsOf(name)...)...)
+}
+
+// partnersMayHoldMore reports whether some of home's reports may be held only by partners, since a loss has taken them here.
+func (s *Store) partnersMayHoldMore() bool {
+	state := s.Board.State()
+	for _, loss := range state.Losses() {
+		for _, p := range loss.Partitions {
+			if len(state.StolenKeys(s.home)) > 0 || slices.ContainsFunc(state.Partners(), func(partner string) bool { return !s.hasReturned(partner, p, loss.Date()) }) {
+				return true
+			}
+		}
+	}
+	return len(state.Suspicions()) > 0
 }
 
 // anyShares asks the network whether a source has a shareable record. An alias for one that has would leave partners

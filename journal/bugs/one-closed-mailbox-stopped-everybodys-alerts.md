@@ -6,8 +6,8 @@
 
 **Cause.** The mail library gives a message up if any recipient is refused (go-mail 0.8.1, `sendSingleMsg`). The whole dialogue had 15 s, where RFC 5321 gives the final dot ten minutes.
 
-**Fix.** The sender holds the dialogue itself, on the library's connection. A message counts as delivered once somebody has it. A recipient who is refused for now is tried for another minute. The alarm `webhook_failing` names refused recipients, and any hook that has failed for a minute.
+**Fix.** The sender holds the dialogue itself, on the library's connection. A message counts as delivered once somebody has it. For a recipient who is refused for now, the sender keeps up to 100 messages, and tries them in order. The first fix tried for only a minute, and a tester showed that greylisting then lost an alert, and that the alarm stayed on a store that had stood in. The alarm `webhook_failing` names refused recipients, and any hook that has failed for a minute.
 
 **Test.** `TestARefusedRecipientKeepsNoMailFromTheOthers`, `TestAMailServerMayTakeMinutesOverAMessage`, `TestAWebhookThatMissesSomebodyRaisesAnAlarm`.
 
-**Cost.** A full mailbox holds each next message up by a minute, and misses what it refused for longer. A server that hangs on the final dot holds the hook up for ten minutes.
+**Cost.** Those messages are in memory, so a restart drops them. A server that hangs on the final dot holds the hook up for ten minutes.

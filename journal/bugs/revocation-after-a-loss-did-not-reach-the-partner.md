@@ -6,8 +6,8 @@
 
 **Cause.** A source that has shared nothing is revoked under an alias, so that its name stays at home. Home took "no shareable record is held" for "none has crossed".
 
-**Fix.** A network that has had a loss, or suspects one, revokes by name.
+**Fix.** A store revokes by name while it suspects a loss, or cannot tell that every partner has returned what a loss took. The first fix did so for ever after any loss, and a tester showed that it named an informant who was enrolled later.
 
 **Test.** `TestASourceThatIsRevokedAfterALossIsRevokedByName`.
 
-**Cost.** In such a network, partners learn the name of a revoked source even if all its reports were home-only.
+**Cost.** Meanwhile partners learn the name of a revoked source even if all its reports were home-only. A store that lacks some partition of the loss can never tell, and nor can one whose network has had a key stolen.

@@ -28,6 +28,7 @@ type ListRequest struct {
 	Sort       geometry.Sort      // if given, only things whose shapes have such parts
 	Chosen     bool               // a thing passes only if the fact that stands for it with no filter does
 	Once       bool               // agreed ids are listed only under the first, as totals count them
+	Unlisted   bool               // only facts whose value the treaty does not list, and that may be hazards
 	Numbers    bool               // only facts whose value is a number
 	Names      bool               // give each fact its thing's Name, as a search does anyway
 	Shareable  bool               // only what another network may be shown, as it would be shown
@@ -127,6 +128,7 @@ func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest, read 
 		return page, err
 	}
 	ask.Filter.Sort, ask.Filter.Numbers, ask.Filter.Chosen, ask.Filter.SharedNames = req.Sort, req.Numbers, req.Chosen, req.Shareable
+	ask.Filter.Unlisted = req.Unlisted
 	ask.Names = req.Names || ask.Filter.Text != ""
 	// An empty part of the network says nothing of a filter.
 	doubt := req.Cursor == "" && len(req.Partitions) == 0 && req.Key == answer.Key{}

@@ -21,8 +21,13 @@ type Watch struct {
 	HomeOnly bool // as in OpenCases
 }
 
-// WatchedRank is the Rank of every OpenCase of a Watch, since none is more urgent than another.
-const WatchedRank = 1
+// WatchedRank returns the Rank of an OpenCase of a watch. Among values that may be hazards, one that is ranks a tier higher, so that it is news after one that only may be.
+func WatchedRank(mayBeHazard, hazard bool) int {
+	if mayBeHazard && hazard {
+		return 1001
+	}
+	return 1
+}
 
 // An Aside says why a fact is not in a Watch, though it would be wrong to say that it has ceased to pass. It is zero for one that is.
 type Aside uint8
@@ -89,7 +94,7 @@ func (ask watchAsk) rows(v picture.View) iter.Seq2[picture.Row, OpenCase] {
 	wide.Shareable, wide.Kind = ask.List.Shareable, ""
 	return func(yield func(picture.Row, OpenCase) bool) {
 		for row := range v.Facts(wide) {
-			c, within := OpenCase{ID: row.Key().CaseID(), Rank: WatchedRank}, inside(row.Key(), row.Place())
+			c, within := OpenCase{ID: row.Key().CaseID(), Rank: WatchedRank(wide.MayBeHazard, row.Hazard())}, inside(row.Key(), row.Place())
 			switch {
 			case !row.Passes():
 				if _, passes, _ := row.WithoutHomeOnly(); !passes {

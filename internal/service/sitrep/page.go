@@ -67,6 +67,15 @@ func (r *Report) Headline(t answer.Totals) string {
 	return lead + " (" + strings.Join(rest, "; ") + ")"
 }
 
+// A list is some facts, with the report that spells their times.
+type list struct {
+	*Report
+	Facts []answer.Summary
+}
+
+// List gives the page's table of facts what it needs.
+func (r *Report) List(p answer.Page) any { return list{r, p.Facts} }
+
 // Withheld returns the kinds that a partner's import point leaves out, but for those that this network has itself declined.
 func (r *Report) Withheld(point answer.Import) []string {
 	return slices.DeleteFunc(slices.Clone(point.Partial), func(kind string) bool {

@@ -54,6 +54,7 @@ type Report struct {
 	Kinds, Areas answer.Totals
 	Figures      []Figure
 	Hazards      answer.Page
+	Unlisted     answer.Page // values that may be hazards
 	Queue        answer.Queue
 	HomeOnly     bool
 	Warnings     []string
@@ -124,7 +125,13 @@ func (r *Report) readLists(ctx context.Context, reader *query.Reader) (err error
 		return err
 	}
 	r.note(r.Queue.Freshness, slices.ContainsFunc(r.Queue.Facts, func(e answer.QueueEntry) bool { return e.HomeOnly }))
-	list.MayBeHazard, list.Once, list.Limit = true, true, cmp.Or(r.Limit, defaultHazards)
+	unlisted := list
+	unlisted.Unlisted, unlisted.Once = true, true
+	if r.Unlisted, err = reader.Facts(ctx, unlisted); err != nil {
+		return err
+	}
+	r.note(r.Unlisted.Freshness, slices.ContainsFunc(r.Unlisted.Facts, func(s answer.Summary) bool { return s.HomeOnly }))
+	list.Hazard, list.Once, list.Limit = true, true, cmp.Or(r.Limit, defaultHazards)
 	if r.Hazards, err = reader.Facts(ctx, list); err == nil && r.Hazards.Next != "" {
 		err = r.shareAmongKinds(ctx, reader, list)
 	}

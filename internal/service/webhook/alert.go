@@ -71,7 +71,7 @@ func (s *Service) alert(ctx context.Context, h hook, n *news, head answer.Notice
 // as the look found it stays in the account as it was, so that a later message owes whatever becomes of it.
 func (n *news) alertOf(found query.WatchedFacts, head answer.Notice, on string) *answer.Alert {
 	slices.SortFunc(found.Facts, func(a, b query.WatchedFact) int {
-		return cmp.Or(cmp.Compare(a.Thing, b.Thing), cmp.Compare(a.Attribute, b.Attribute))
+		return cmp.Or(b.Watched.Rank-a.Watched.Rank, cmp.Compare(a.Thing, b.Thing), cmp.Compare(a.Attribute, b.Attribute))
 	})
 	a := &answer.Alert{On: on, Began: []answer.Summary{}, Ended: []answer.Summary{}, Warnings: found.Warnings, Freshness: found.Freshness}
 	var raised []answer.Summary
@@ -83,7 +83,7 @@ func (n *news) alertOf(found query.WatchedFacts, head answer.Notice, on string) 
 		}
 		switch {
 		case n.describe[id]:
-			a.Began, raised = append(a.Began, s), append(raised, answer.Summary{Key: f.Key, Rank: query.WatchedRank})
+			a.Began, raised = append(a.Began, s), append(raised, answer.Summary{Key: f.Key, Rank: query.WatchedRank(on == apitypes.OnHazard, f.Hazard)})
 		case f.Watched.Rank == 0 && f.Watched.Withheld && !n.countedOut[id]:
 			untold[id] = true
 		case !n.outside[id] && f.Watched.Rank == 0 && !f.Watched.Withheld:

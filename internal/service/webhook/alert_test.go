@@ -78,6 +78,8 @@ func TestAHazardIsCalledEndedOnlyForAHarmlessValue(t *testing.T) {
 	if m := d.lastAlert(t, 3); len(m.Ended) != 0 || !strings.Contains(m.Text, "Possible hazard: bridge/2 status is collapsed") {
 		t.Errorf("when both bridges collapse: %+v", m)
 	}
+	crew.Say(status("bridge/2", "closed", false))
+	labtest.Await(t, "a closure after an unlisted value", func() bool { return strings.Contains(d.lastAlert(t, 3).Text, "Hazard: bridge/2 status is closed") })
 	crew.Say(status("alert/1", "expired", false))
 	if m := d.lastAlert(t, 2); len(m.Ended) != 1 || m.Ended[0].Thing != "alert/1" {
 		t.Errorf("when a public alert expires: %+v", m)

@@ -28,9 +28,9 @@ const (
 	mailTimeout = 10 * time.Minute
 	// refusedHeader, in a Mailer's answer, says why a recipient has not got a message that others have.
 	refusedHeader = "Refused"
+	// deferredHeader, in its answer, names one who was refused only for now. In a request, it names one of the only ones to try.
+	deferredHeader = "Deferred"
 )
-
-var waitsForAMailbox = []time.Duration{5 * time.Second, 15 * time.Second, 40 * time.Second}
 
 func (h hook) mails() bool { return strings.HasPrefix(h.URL, mailto) }
 
@@ -70,7 +70,9 @@ func (h hook) email(l letter) email {
 type Mailer struct{}
 
 // RoundTrip implements http.RoundTripper.
-func (Mailer) RoundTrip(r *http.Request) (*http.Response, error) {
+func (Mailer) RoundTrip(r *http.Request) (*http.Response, error) { return send(r) }
+
+func send(r *http.Request, more ...mail.Option) (*http.Response, error) {
 	defer r.Body.Close()
 	var e email
 	m := mail.NewMsg(mail.WithNoDefaultUserAgent())
@@ -83,51 +85,36 @@ func (Mailer) RoundTrip(r *http.Request) (*http.Response, error) {
 	m.SetBodyString(mail.TypeTextPlain, e.Text)
 	m.SetMessageIDWithValue(r.Header.Get(standardwebhooks.HeaderWebhookID) + "@entente.invalid")
 	m.SetGenHeader("Auto-Submitted", "auto-generated")
-	server, err := mail.NewClient(r.URL.Hostname(), optionsFor(r.URL)...)
-	var refused []error
+	server, err := mail.NewClient(r.URL.Hostname(), append(optionsFor(r.URL), more...)...)
+	var to []string
 	if err == nil {
-		refused, err = deliver(r.Context(), server, m)
+		to, err = m.GetRecipients()
+	}
+	if only := r.Header.Values(deferredHeader); only != nil {
+		to = only
+	}
+	var refusals map[string]error
+	if err == nil {
+		refusals, err = sendTo(r.Context(), server, m, to)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("mail by %s: %w", r.URL.Host, err)
 	}
+	return &http.Response{StatusCode: http.StatusOK, Header: headerOf(refusals), Body: http.NoBody, Request: r}, nil
+}
+
+func headerOf(refusals map[string]error) http.Header {
 	header := http.Header{}
-	for _, err := range refused {
-		header.Add(refusedHeader, err.Error())
-	}
-	return &http.Response{StatusCode: http.StatusOK, Header: header, Body: http.NoBody, Request: r}, nil
-}
-
-// deliver fails only if nobody has got the message, so that one closed mailbox does not stop the alerts of the others.
-// Those who are refused for now are tried for another minute.
-func deliver(ctx context.Context, server *mail.Client, m *mail.Msg) (refused []error, _ error) {
-	to, err := m.GetRecipients()
-	if err != nil {
-		return nil, err
-	}
-	refusals, err := sendTo(ctx, server, m, to)
-	if err != nil {
-		return nil, err
-	}
-	for _, wait := range waitsForAMailbox {
-		to = slices.DeleteFunc(to, func(address string) bool {
-			reply, is := errors.AsType[*textproto.Error](refusals[address])
-			return !is || reply.Code/100 != 4
-		})
-		if len(to) == 0 || !host.Sleep(ctx, wait) {
-			break
-		}
-		if again, err := sendTo(ctx, server, m, to); err == nil {
-			maps.DeleteFunc(refusals, func(address string, _ error) bool { return slices.Contains(to, address) && again[address] == nil })
-		}
-	}
 	for _, address := range slices.Sorted(maps.Keys(refusals)) {
-		refused = append(refused, refusals[address])
+		header.Add(refusedHeader, refusals[address].Error())
+		if reply, is := errors.AsType[*textproto.Error](refusals[address]); !is || reply.Code/100 == 4 {
+			header.Add(deferredHeader, address)
+		}
 	}
-	return refused, nil
+	return header
 }
 
-// sendTo is one dialogue. The library's own gives a message up if any recipient is refused.
+// sendTo is one dialogue, which fails only if nobody has got the message. The library's own gives a message up if any recipient is refused.
 func sendTo(ctx context.Context, server *mail.Client, m *mail.Msg, to []string) (refusals map[string]error, _ error) {
 	from, err := m.GetSender(false)
 	if err != nil {

@@ -2,11 +2,10 @@ package webhook
 
 import (
 	"context"
-	"errors"
+	"encoding/json"
 	"net"
 	"net/http"
 	"net/textproto"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -57,14 +56,15 @@ func (s *mailServer) serve(c *textproto.Conn) {
 	}
 }
 
-func (s *mailServer) deliver(t *testing.T, to ...string) ([]error, error) {
-	m := mail.NewMsg()
-	m.SetBodyString(mail.TypeTextPlain, "closed")
-	server, err := mail.NewClient("localhost", append(optionsFor(&url.URL{Scheme: "smtp", Host: "localhost"}), mail.WithDialContextFunc(s.dial))...)
-	if err := errors.Join(err, m.From("entente@eoc.example"), m.To(to...)); err != nil {
-		t.Fatal(err)
-	}
-	return deliver(t.Context(), server, m)
+// RoundTrip is a Mailer's, with this server.
+func (s *mailServer) RoundTrip(r *http.Request) (*http.Response, error) {
+	return send(r, mail.WithDialContextFunc(s.dial))
+}
+
+func mailTo(to ...string) (hook, func(id string) *message) {
+	h := hook{URL: mailto + strings.Join(to, ","), From: "entente@eoc.example", SMTP: "smtp://localhost"}
+	body, _ := json.Marshal(h.email(letter{Title: "closed"})) // it holds only text
+	return h, func(id string) *message { return &message{id: id, body: body} }
 }
 
 func TestARefusedRecipientKeepsNoMailFromTheOthers(t *testing.T) {
@@ -75,39 +75,41 @@ func TestARefusedRecipientKeepsNoMailFromTheOthers(t *testing.T) {
 			switch {
 			case strings.Contains(to, "leaver"):
 				return "550 no such user"
-			case strings.Contains(to, "full"), strings.Contains(to, "grey") && time.Since(began) < 10*time.Second:
+			case strings.Contains(to, "grey") && time.Since(began) < time.Hour:
 				return "450 not now"
 			}
 			return "250 ok"
 		}}
-		refused, err := s.deliver(t, "leaver@a.example", "duty@a.example", "grey@a.example", "full@a.example")
-		if err != nil || !slices.Equal(s.got, []string{"<duty@a.example>", "<grey@a.example>"}) {
-			t.Errorf("it reached %v: %v", s.got, err)
+		var o outbox
+		h, next := mailTo("leaver@a.example", "duty@a.example", "grey@a.example")
+		for _, id := range []string{"1", "2"} {
+			if _, err := o.send(t.Context(), s, h, next(id)); err != nil || !strings.Contains(o.trouble(), "leaver@") || !strings.Contains(o.trouble(), "grey@") {
+				t.Fatalf("the trouble is %q: %v", o.trouble(), err)
+			}
 		}
-		if len(refused) != 2 || !strings.Contains(refused[0].Error(), "full@") || !strings.Contains(refused[1].Error(), "leaver@") {
-			t.Errorf("the refusals are %v", refused)
+		if want := []string{"<duty@a.example>", "<duty@a.example>"}; !slices.Equal(s.got, want) || time.Since(began) > 0 {
+			t.Errorf("after %v it has reached %v", time.Since(began), s.got)
 		}
-		if _, err := s.deliver(t, "leaver@a.example", "full@a.example"); err == nil {
+		for range 70 {
+			time.Sleep(retryDeferredEvery)
+			o.retry(t.Context(), s, h, retryDeferredEvery)
+		}
+		if want := []string{"<grey@a.example>", "<grey@a.example>"}; !slices.Equal(s.got[2:], want) || len(o.deferred) > 0 {
+			t.Errorf("in the end it has reached %v, and %d messages wait", s.got, len(o.deferred))
+		}
+		h, next = mailTo("leaver@a.example")
+		if _, err := o.send(t.Context(), s, h, next("3")); err == nil {
 			t.Error("a message that nobody got counts as delivered")
 		}
 	})
 }
 
-type transportFunc func(*http.Request) (*http.Response, error)
-
-func (f transportFunc) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
-
 func TestAMailServerMayTakeMinutesOverAMessage(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := &mailServer{reply: func(string) string { return "250 ok" }, scan: 9 * time.Minute}
-		_, err := post(t.Context(), transportFunc(func(r *http.Request) (*http.Response, error) {
-			_, err := s.deliver(t, "duty@a.example")
-			if err = errors.Join(err, r.Context().Err()); err != nil {
-				return nil, err
-			}
-			return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
-		}), hook{URL: "mailto:duty@a.example", SMTP: "smtp://localhost"}, &message{})
+		h, next := mailTo("duty@a.example")
+		_, err := post(t.Context(), s, h, next("1"))
 		if err != nil || len(s.got) != 1 {
 			t.Errorf("it reached %v: %v", s.got, err)
 		}

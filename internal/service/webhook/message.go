@@ -40,7 +40,8 @@ type message struct {
 	changes   []change
 	looked    time.Time
 	delivered bool
-	refused   string // why some of its recipients have not got it
+	refused   string   // why some of its recipients have not got it
+	deferred  []string // those of them who may yet
 }
 
 // compose returns the account's next message, to be sealed, or nil if the news has passed. There was none at the time quiet, unless that is zero.
@@ -143,7 +144,7 @@ func post(ctx context.Context, transport http.RoundTripper, h hook, m *message) 
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	if h.mails() { // each step of its dialogue has a limit
-		caller.Timeout = 0
+		caller.Timeout, req.Header[deferredHeader] = 0, m.deferred
 	}
 	resp, err := caller.Do(req)
 	if failed, ok := errors.AsType[*url.Error](err); ok {
@@ -157,7 +158,7 @@ func post(ctx context.Context, transport http.RoundTripper, h hook, m *message) 
 	} else if resp.StatusCode/100 != 2 {
 		return waitAskedIn(resp.Header, now), fmt.Errorf("the receiver answered %d %s", resp.StatusCode, http.StatusText(resp.StatusCode))
 	} else if h.mails() {
-		m.refused = strings.Join(resp.Header.Values(refusedHeader), "; ")
+		m.refused, m.deferred = strings.Join(resp.Header.Values(refusedHeader), "; "), resp.Header.Values(deferredHeader)
 	}
 	return 0, nil
 }

@@ -31,6 +31,7 @@ type sender struct {
 	hook    hook
 	stop    context.CancelFunc
 
+	outbox   outbox
 	account  account
 	pending  *message
 	quiet    time.Time // of the last look whose news, if any, was delivered
@@ -41,7 +42,6 @@ type sender struct {
 	failures int
 	since    time.Time // of the first of them
 	trouble  string
-	refused  string // as of the last message that was delivered
 
 	// A notice has failed since then, for that reason.
 	unnoticed     time.Time
@@ -51,7 +51,7 @@ type sender struct {
 func (s *sender) status() apitypes.WebhookSender {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	status := apitypes.WebhookSender{Store: s.service.store.Identity.Node, Sent: s.sent, Error: cmp.Or(s.trouble, s.refused)}
+	status := apitypes.WebhookSender{Store: s.service.store.Identity.Node, Sent: s.sent, Error: cmp.Or(s.trouble, s.outbox.trouble())}
 	if s.failures > 0 {
 		status.FailingSeconds = int(time.Since(s.since)/time.Second) + 1
 	} else if s.noticeTrouble != "" {
@@ -79,6 +79,7 @@ func (s *sender) outcome(err error) time.Duration {
 func (s *sender) run(ctx context.Context) {
 	for wait := time.Duration(0); host.Sleep(ctx, wait); {
 		if s.service.coveredEarlier(ctx, s.hook.id()) {
+			s.outbox.refused.Store(nil) // later messages are another store's
 			if wait = lookEvery + s.outcome(nil); s.pending != nil && s.catchUp(ctx) == nil {
 				s.pending = nil
 			}
@@ -127,7 +128,7 @@ func (s *sender) step(ctx context.Context) (wait time.Duration, err error) {
 			s.pending = nil // it may name what must now stay at home, and the next look finds the rest again
 			return 0, nil
 		}
-		retryAfter, err := post(ctx, s.service.outside, s.hook, s.pending)
+		retryAfter, err := s.outbox.send(ctx, s.service.outside, s.hook, s.pending)
 		if errors.Is(err, errTooLarge) {
 			if s.pending = nil; s.halvings < maxHalvings {
 				s.halvings, err = s.halvings+1, nil
@@ -137,9 +138,6 @@ func (s *sender) step(ctx context.Context) (wait time.Duration, err error) {
 			return min(retryAfter, maxBackoff), err
 		}
 		s.pending.delivered, s.halvings = true, max(0, s.halvings-1)
-		s.mu.Lock()
-		s.refused = s.pending.refused
-		s.mu.Unlock()
 		if err := s.catchUp(ctx); err != nil || s.pending == nil {
 			return 0, err
 		}

@@ -103,6 +103,7 @@ func (s *sender) tellOfTroubles(ctx context.Context) {
 	s.mu.Unlock()
 	for wait, failures := lookEvery, 0; host.Sleep(ctx, wait); {
 		var err error
+		s.outbox.retry(ctx, s.service.outside, s.hook, retryDeferredEvery)
 		if wait = lookEvery; !s.service.coveredEarlier(ctx, s.hook.id()) {
 			err = host.Contain(func() (err error) { seen, err = s.notice(ctx, seen); return err })
 		}
@@ -146,7 +147,7 @@ func (s *sender) notice(ctx context.Context, before troubles) (seen troubles, _ 
 	}
 	body, _ := json.Marshal(s.hook.render(l)) // it holds only text
 	m := &message{body: body, id: fmt.Sprintf("msg_%.16x", sha256.Sum256(fmt.Appendf(nil, "%s\n%d\n%s", id, held.Last(id), body)))}
-	if _, err := post(ctx, service.outside, s.hook, m); err != nil {
+	if _, err := s.outbox.send(ctx, service.outside, s.hook, m); err != nil {
 		return seen, err
 	}
 	change, err := ordering.Begin(ctx, service.store)

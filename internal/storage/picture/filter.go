@@ -25,12 +25,13 @@ type Filter struct {
 	Box         geometry.Box     // touches the thing's place
 	Area        *geometry.Atlas  // some region touches it
 	Hazard      bool             // the verdict's value is one
-	MayBeHazard bool             // it is one, or is unlisted: see Row.Unlisted
-	Sort        geometry.Sort    // the thing's shape has such parts
-	Numbers     bool             // the verdict's value is a number
-	Overdue     *bool            // the fact is past its due time, or is not
-	Whole       bool             // each list is only one word, commas and all
-	Unplaced    Unplaced         // which facts of a thing with no place pass Box and Area
+	Unlisted    bool
+	MayBeHazard bool          // it is one, or is unlisted: see Row.Unlisted
+	Sort        geometry.Sort // the thing's shape has such parts
+	Numbers     bool          // the verdict's value is a number
+	Overdue     *bool         // the fact is past its due time, or is not
+	Whole       bool          // each list is only one word, commas and all
+	Unplaced    Unplaced      // which facts of a thing with no place pass Box and Area
 	// Shareable also yields the rows that may pass only without their home-only reports. See Row.Shareable.
 	Shareable bool
 	// SharedNames has Text pass over home-only names, as Shareable does.
@@ -170,6 +171,7 @@ func (r *listed) harmless() bool {
 func (s *sieve) verdict(r *listed) bool {
 	return (len(s.Statuses) == 0 || slices.Contains(s.Statuses, r.rule.Status())) &&
 		(!s.Hazard || Row{r}.Hazard()) &&
+		(!s.Unlisted || Row{r}.Unlisted()) &&
 		(!s.MayBeHazard || Row{r}.Hazard() || Row{r}.Unlisted()) &&
 		(s.Overdue == nil || *s.Overdue == Row{r}.Overdue()) &&
 		(!s.Numbers || r.value.Kind == record.Number) &&
