@@ -125,7 +125,9 @@ func (l *loading) follow(ctx context.Context, first download.List, known linkedA
 	if err != nil {
 		return all, known, err
 	}
+	visited, order := map[string]bool{}, descent{}
 	for at, count := base, 1; ; count++ {
+		before := len(all.Messages)
 		take(page)
 		for _, link := range page.Links {
 			file, cached := known[link]
@@ -141,7 +143,9 @@ func (l *loading) follow(ctx context.Context, first download.List, known linkedA
 				listed[link] = file
 			}
 		}
-		if page.Next == "" || count > 1 && len(page.Messages)+len(page.Links)+len(page.Missing) == 0 {
+		order.add(all.Messages[before:])
+		visited[at.String()] = true
+		if next, wrong := at.Parse(page.Next); page.Next == "" || wrong == nil && visited[next.String()] || count > 1 && len(page.Messages)+len(page.Links)+len(page.Missing) == 0 {
 			return all, listed, nil
 		} else if count == maxPages {
 			err = fmt.Errorf("a poll reads only %d", maxPages)
@@ -149,10 +153,37 @@ func (l *loading) follow(ctx context.Context, first download.List, known linkedA
 			at, page, err = fetch(at, page.Next)
 		}
 		if err != nil {
-			all.Missing = append(all.Missing, capalert.Missing{Why: fmt.Errorf("its page %d is missing: %w", count+1, err)})
+			all.Missing = append(all.Missing, order.missed(fmt.Errorf("its page %d is missing: %w", count+1, err)))
 			return all, listed, nil
 		}
 	}
+}
+
+// A descent is what shows that a feed's pages go from new to old.
+type descent struct {
+	oldest     time.Time
+	fell, rose bool
+}
+
+func (d *descent) add(page []capalert.Message) {
+	before := d.oldest
+	for i := range page {
+		sent := page[i].Sent
+		if !before.IsZero() {
+			d.fell, d.rose = d.fell || sent.Before(before), d.rose || sent.After(before)
+		}
+		if d.oldest.IsZero() || sent.Before(d.oldest) {
+			d.oldest = sent
+		}
+	}
+}
+
+// missed returns what is known of the pages after those that were read.
+func (d *descent) missed(why error) capalert.Missing {
+	if !d.fell || d.rose {
+		return capalert.Missing{Why: why}
+	}
+	return capalert.Missing{Why: why, Sent: d.oldest, Behind: true}
 }
 
 // sameSite keeps a publisher from having this machine call, and send its key, anywhere else.

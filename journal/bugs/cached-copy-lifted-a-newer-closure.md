@@ -11,3 +11,5 @@
 **Test.** `TestNoPollLiftsWhatTheTrueListHas`, `TestACopysAge` and `TestACachesRowsDoNotTakeALayersNewDate`.
 
 **Cost.** A layer's CDN answers no poll. An aged copy's stamps are wider by twice its age, and the mapping's accuracy.
+
+**Faults of that fix.** A model, as tester, found that a slow clock passed for a cache. A fresh closure was left out as older; where the age rests on `Date`, it is now a doubt. A paged layer never reopened a road; now only an `Age` from before the call shows that its pages were kept. The tests are `TestAPollThatMayHaveAClosureLeavesNoRoadClear` and `TestASlowClockOrAProxyLeavesALayerWhole`. The cost is that a cache with no `Age` can queue a reopened road until the next fresh poll, and that only the second reading guards its pages.

@@ -11,3 +11,5 @@
 **Test.** `TestAWrongEntryKeepsOutNoOther`, `TestAMissingMessageHoldsBackOnlyTheEndingsThatItMayConcern`, `TestAFeedOfAlertsIsFollowedToItsLastPage` and `TestAnUndatedLinkIsReadAtEachPoll`.
 
 **Cost.** While a link is dead, no alert from before its date ends. Undated links cost a call each at every poll.
+
+**Faults of that fix.** A model, as tester, found three. A feed with over 50 pages, or whose next page is itself, ended no alert; a poll now stops at a page that it has read, and pages that go from new to old hold back only the endings of older alerts. A Cancel that was held back was forgotten; a running watcher now keeps it. An error under `<alerts>` was a good poll, and is now a missing message. The tests are `TestAnEndlessFeedOfAlertsIsMissingOnlyItsOldest`, `TestACancelThatWasHeldBackOutlastsItsEntry` and `TestAnErrorInThePlaceOfAlertsIsMissing`. The cost is the memory of the held endings.

@@ -11,3 +11,5 @@
 **Test.** `TestNoPollLiftsWhatTheTrueListHas`, `TestNoWarningOfAPollIsDroppedInSilence` and `TestWhatShowsThatAListLacksRows`.
 
 **Cost.** A feed that is always paged is always in trouble, until its address asks for more. A whole list of exactly 100, 200, 250 or 500 rows lifts nothing by absence, and one of whole thousands is in trouble too.
+
+**A fault of that fix.** A model, as tester, found that `"status": "No errors"` and `"hasErrors": "N"` passed for failures, so that nothing reopened. They no longer do, at no cost, as `TestAnErrorBesideAListShowsThatItIsNotWhole` shows.

@@ -11,3 +11,5 @@
 **Test.** `TestNoWarningOfAPollIsDroppedInSilence` and `TestAPollsWrongRowHoldsBackOnlyWhatItMayConcern`.
 
 **Cost.** A file with wrong rows asks once more what its feed has said. A doubt has no place, so a new thing is in the queue and on no map.
+
+**Faults of that fix.** A model, as tester, found three. The withdrawal that ended a refused list's doubts made its things known, so the list passed at its second visit; that withdrawal now has a mark in its seq. Two times were compared the wrong way round, so a newer row cast no doubt. A cut last row, or one with shifted cells, let other roads reopen; a CSV file's wrong last row, and one with an id that the feed has never listed, now hold back every going. The tests are `TestAWrongListIsRefusedAtEachVisit` and `TestAPollThatMayHaveAClosureLeavesNoRoadClear`. The cost is that nothing reopens while such a row lasts, and that its poll is surveyed twice.

@@ -48,6 +48,7 @@ type Missing struct {
 	Why    error
 	Sender string
 	Sent   time.Time // at the latest
+	Behind bool      // the feed goes from new to old, and has it behind a message of that time
 	Test   bool      // it says that it is not actual
 }
 
@@ -144,11 +145,12 @@ func Parse(file []byte) (f File, _ error) {
 	var root struct {
 		XMLName xml.Name
 		alert
-		Entries []entry `xml:"entry"`
-		Items   []entry `xml:"channel>item"`
-		Alerts  []alert `xml:"alert"` // as IPAWS lists them
-		Links   []link  `xml:"link"`
-		RSS     []link  `xml:"channel>link"`
+		Entries []entry                      `xml:"entry"`
+		Items   []entry                      `xml:"channel>item"`
+		Alerts  []alert                      `xml:"alert"` // as IPAWS lists them
+		Links   []link                       `xml:"link"`
+		RSS     []link                       `xml:"channel>link"`
+		Others  []struct{ XMLName xml.Name } `xml:",any"`
 	}
 	if err := in.Decode(&root); err != nil {
 		return f, fmt.Errorf("it is not whole XML: %w", err)
@@ -174,6 +176,9 @@ func Parse(file []byte) (f File, _ error) {
 	}
 	for i, e := range entries {
 		f.add(i+1, &e)
+	}
+	if root.XMLName.Local == "alerts" && len(root.Others) > 0 {
+		f.Missing = append(f.Missing, Missing{Why: fmt.Errorf("its <alerts> has <%.40s>, which is no CAP message", root.Others[0].XMLName.Local)})
 	}
 	for _, l := range slices.Concat(root.Links, root.RSS) {
 		if word(l.Rel) == "next" {

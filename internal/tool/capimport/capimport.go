@@ -39,7 +39,8 @@ type Loader struct {
 	Issuer string         // the start of its bulletins' names
 
 	said     map[fact]said
-	Warnings []string // of the last Plan and Send
+	unsaved  map[fact]client.Observation // the endings that are held back, since their messages may leave the feed meanwhile
+	Warnings []string                    // of the last Plan and Send
 }
 
 type fact struct{ thing, attribute string }
@@ -178,6 +179,7 @@ func (l *Loader) Plan(ctx context.Context, messages []capalert.Message, now, lat
 			}
 		}
 	}
+	endings = l.withUnsaved(endings)
 	for _, f := range slices.Concat(slices.Collect(maps.Keys(l.said)), slices.Collect(maps.Keys(next))) {
 		status, ends := last(f), last(fact{f.thing, "ends"})
 		if f.attribute != "status" || status.value != client.Text(inForce) || strings.Count(f.thing, "/") < 2 {
@@ -200,6 +202,7 @@ func (l *Loader) Plan(ctx context.Context, messages []capalert.Message, now, lat
 	})
 	for _, o := range endings {
 		add(o)
+		delete(l.unsaved, fact{o.Thing, o.Attribute})
 	}
 	// Warnings go first, so that an update which is cut short leaves two and not none.
 	return slices.SortedFunc(maps.Values(next), func(a, b client.Observation) int {
@@ -207,8 +210,23 @@ func (l *Loader) Plan(ctx context.Context, messages []capalert.Message, now, lat
 	}), nil
 }
 
+// withUnsaved returns the newest ending of each fact, of these and of those that were held back, that the network lacks.
+func (l *Loader) withUnsaved(endings []client.Observation) []client.Observation {
+	all := slices.AppendSeq(endings, maps.Values(l.unsaved))
+	l.unsaved = map[fact]client.Observation{}
+	for _, o := range all {
+		if f := (fact{o.Thing, o.Attribute}); o.Seq > max(l.said[f].seq, l.unsaved[f].Seq) {
+			l.unsaved[f] = o
+		}
+	}
+	return slices.Collect(maps.Values(l.unsaved))
+}
+
 // mayCarryOn reports whether a missing message may be an update of an alert.
 func mayCarryOn(m capalert.Missing, thing string, sent time.Time) bool {
+	if m.Behind {
+		return m.Sent.After(sent)
+	}
 	return !m.Test && (m.Sender == "" || strings.HasPrefix(thing, thingOf(m.Sender, ""))) && (m.Sent.IsZero() || !m.Sent.Add(accuracy).Before(sent))
 }
 

@@ -18,6 +18,7 @@ func TestAMissingMessageHoldsBackOnlyTheEndingsThatItMayConcern(t *testing.T) {
 	lapsed.Expires = now.Add(-time.Minute)
 	for missing, holds := range map[capalert.Missing]bool{
 		{}: true, {Sender: "w", Sent: now}: true, {Sender: "x"}: false, {Test: true}: false, {Sent: now.Add(-2 * time.Hour)}: false,
+		{Sent: warning.Sent, Behind: true}: false, {Sent: now, Behind: true}: true,
 	} {
 		for _, messages := range [][]capalert.Message{{warning, cancel}, {lapsed}} {
 			plan, err := new(capimport.Loader).Plan(t.Context(), messages, now, now, missing)
@@ -25,6 +26,18 @@ func TestAMissingMessageHoldsBackOnlyTheEndingsThatItMayConcern(t *testing.T) {
 				t.Errorf("beside %+v, the plan is %+v, %v", missing, plan, err)
 			}
 		}
+	}
+}
+
+func TestACancelThatWasHeldBackOutlastsItsEntry(t *testing.T) {
+	now, loader := time.Unix(1_800_000_000, 0), capimport.Loader{}
+	cancel := capalert.Message{Sender: "w", Identifier: "2", Sent: now, Actual: true, Cancels: true, References: []string{"1"}}
+	held, err := loader.Plan(t.Context(), []capalert.Message{cancel}, now, now, capalert.Missing{})
+	if err != nil || len(held) > 0 {
+		t.Fatalf("beside a missing message, the plan is %+v, %v", held, err)
+	}
+	if plan, err := loader.Plan(t.Context(), nil, now, now); err != nil || len(plan) != 1 {
+		t.Errorf("the next plan is %+v, %v", plan, err)
 	}
 }
 

@@ -51,6 +51,7 @@ func (f Fetcher) Whole(ctx context.Context, address string) (List, error) {
 		}
 		query.Path, query.RawPath, query.RawQuery = layer[1]+"/query", "", asked.Encode()
 	}
+	began := time.Now()
 	list, paged, err := f.pages(ctx, *query, about.page)
 	if err != nil {
 		return List{}, err
@@ -70,7 +71,8 @@ func (f Fetcher) Whole(ctx context.Context, address string) (List, error) {
 		list.Published = cmp.Or(about.edited, list.Published)
 		return list, nil
 	}
-	if paged {
+	// A layer's addresses are new, so only an Age from before the call shows a cache. Each of two roundings may add a second.
+	if paged && (layer == nil || list.stated > time.Since(began)+2*time.Second) {
 		list.partial = cmp.Or(list.partial, "a cache has kept some of its pages, so they may not fit together")
 	}
 	if !about.edited.IsZero() && (list.Published.IsZero() || kept.Before(list.Published)) { // rows from before the edit must not take its date
@@ -199,7 +201,7 @@ func (f Fetcher) follow(ctx context.Context, query url.URL, size int, first *Lis
 		} else if read > f.MaxBytes {
 			return rows, f.tooLarge()
 		}
-		first.Age = max(first.Age, answer.Age)
+		first.Age, first.stated = max(first.Age, answer.Age), max(first.stated, answer.stated)
 	}
 }
 

@@ -37,11 +37,15 @@ type List struct {
 	// Next is the address of its next page, if a header names one.
 	Next string
 
-	partial string // why it is known to lack rows
-	limits  []int  // the most rows that its address asks for
-	total   int    // how many rows its headers say that there are, or 0
-	counted bool   // its publisher would have said that there are more
+	stated  time.Duration // what its Age header makes of Age
+	partial string        // why it is known to lack rows
+	limits  []int         // the most rows that its address asks for
+	total   int           // how many rows its headers say that there are, or 0
+	counted bool          // its publisher would have said that there are more
 }
+
+// MayBeFresher reports whether some of the list's age rests only on its Date, and so on two clocks.
+func (l *List) MayBeFresher() bool { return l.Age > l.stated }
 
 // Check refuses an address at which others could answer for the publisher.
 func (f Fetcher) Check(address string) error {
@@ -108,7 +112,7 @@ func (f Fetcher) get(ctx context.Context, address string) (none List, _ error) {
 	}
 	published, _ := http.ParseTime(answer.Header.Get("Last-Modified")) // it may give none
 	framed := answer.ContentLength >= 0 || answer.TransferEncoding != nil || answer.Uncompressed || answer.ProtoMajor > 1
-	list := List{Body: body.Bytes(), Published: published, Framed: framed, Age: ageOf(answer.Header, time.Now())}
+	list := List{Body: body.Bytes(), Published: published, Framed: framed, Age: ageOf(answer.Header, time.Now()), stated: statedAge(answer.Header)}
 	list.notePage(request.URL, answer.Header)
 	return list, nil
 }
@@ -116,14 +120,19 @@ func (f Fetcher) get(ctx context.Context, address string) (none List, _ error) {
 // ageOf reckons as RFC 9111 does, since some caches give no Age and leave the Date as it was. A Date is believed only beyond the error of ordinary clocks.
 func ageOf(h http.Header, now time.Time) (age time.Duration) {
 	const usualSkew = time.Minute
-	first, _, _ := strings.Cut(h.Get("Age"), ",")
-	if seconds, _ := strconv.ParseUint(strings.TrimSpace(first), 10, 29); seconds > 0 { // too large a number gives the largest
-		age = time.Duration(seconds+1) * time.Second
-	}
+	age = statedAge(h)
 	if date, err := http.ParseTime(h.Get("Date")); err == nil && date.Year() >= 2000 && now.Sub(date) > usualSkew {
 		age = max(age, now.Sub(date))
 	}
 	return age
+}
+
+func statedAge(h http.Header) time.Duration {
+	first, _, _ := strings.Cut(h.Get("Age"), ",")
+	if seconds, _ := strconv.ParseUint(strings.TrimSpace(first), 10, 29); seconds > 0 { // too large a number gives the largest
+		return time.Duration(seconds+1) * time.Second
+	}
+	return 0
 }
 
 func (f Fetcher) tooLarge() error {

@@ -101,7 +101,7 @@ func (p *pass) missing(h *answer.Listed) (Report, error) {
 	if !p.showsGone(h.Thing) && !p.onlyBringsAnEndForward(h) {
 		return p.unmentioned(h), nil
 	}
-	d := p.decide(Report{Outcome: Gone, absent: len(h.Standing) > 0 || h.Ended != nil, Observation: intake.Observation{
+	d := p.decide(Report{Outcome: Gone, absent: wasListed(h), Observation: intake.Observation{
 		Thing: h.Thing, Attribute: h.Attribute, HomeOnly: p.mapping.HomeOnly || h.KeptHome,
 	}}, h)
 	if beyond, err := d.isBeyond(); beyond || err != nil {
@@ -174,7 +174,9 @@ func (d *decision) settle() {
 	}
 	switch {
 	case superseded && !agreed:
-		d.Outcome = Older
+		if d.Outcome = Older; d.mayBeFresh() && !d.Withdrawn && d.isWarning() {
+			d.suspect(d.value)
+		}
 	case superseded:
 		d.Outcome = Unchanged
 	case d.hidesAHazard() && (d.milder || !inDoubt || !lifts):

@@ -90,7 +90,8 @@ type File struct {
 	spread   time.Duration
 	dateOnly bool // asOf was given with no time of day
 	untimed  int  // the first row with no time of its own
-	values   int  // cells that are not blank
+	lastRow  int
+	values   int // cells that are not blank
 	things   int
 	kinds    map[string]bool // of those, as sharing rules name them
 }
@@ -194,7 +195,7 @@ func (f *File) readRows(ctx context.Context, in io.Reader, now time.Time) (err e
 		return ctx.Err()
 	}
 	f.about, err = table.ReadFrom(in, f.Name, where, shapes, func(row *table.Row) error {
-		f.Rows, f.Own = f.Rows+1, row.Shape == 0
+		f.Rows, f.Own, f.lastRow = f.Rows+1, row.Shape == 0, row.Number
 		return take(row)
 	})
 	if err == nil && ended != nil {

@@ -121,6 +121,9 @@ func (c *comparison) comparePlans(ctx context.Context, s *survey) (added, called
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(starts), compareKeys) {
 		added = append(added, c.addPlans(key, starts[key], known[key])...)
+		if s != nil && c.plansHeld == nil {
+			added = append(added, c.vouchForPlans(key, starts[key], known[key])...)
+		}
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(gone), compareKeys) {
 		for _, h := range gone[key] {
@@ -160,6 +163,18 @@ func (c *comparison) addPlans(key answer.Key, starts []record.Until, slots []*sl
 	return added
 }
 
+// vouchForPlans says again those of a fact's starts that have only come in lists which were not whole, so that they count as known.
+func (c *comparison) vouchForPlans(key answer.Key, starts []record.Until, slots []*slot) (again []*Report) {
+	for _, h := range slots {
+		if len(h.Standing) > 0 && slices.Contains(starts, h.Standing[0].Until) && !slices.ContainsFunc(h.Standing, func(l answer.Listing) bool {
+			return l.List.Whole || l.Until != h.Standing[0].Until || l.Firm || l.Lesser || l.OnlyAbroad || l.HomeOnly != c.mapping.HomeOnly || !c.mayCallOff(key, &l)
+		}) {
+			again = append(again, c.plan(key, h, *h.Standing[0].Until.Time(), c.mapping.HomeOnly))
+		}
+	}
+	return again
+}
+
 // mayCallOff reports whether the file is one that would have had a plan. A wrong row may be that plan's, and so may one that another crosswalk names.
 func (c *comparison) mayCallOff(key answer.Key, l *answer.Listing) bool {
 	alike := l.List.Mine || l.List.Scope == "" || l.List.Scope == c.scope.Digest
@@ -193,7 +208,7 @@ func (c *comparison) guardPlans(ctx context.Context, list *survey, known, gone m
 	hasBegun := func(h *slot) bool {
 		return !slices.ContainsFunc(h.Standing, func(l answer.Listing) bool { return l.Until.Time().After(c.read.Latest) })
 	}
-	s := &survey{things: list.things, known: list.known, going: list.going}
+	s := &survey{things: list.things, known: list.known, going: list.going, ofPlans: true}
 	listed, lacked := map[string]bool{}, map[string]bool{} // by thing; one that is listed is true if the feed has had a plan for it
 	wasVouched := func(h *slot) bool {                     // or a list that is in doubt would vouch for itself at its next poll
 		return slices.ContainsFunc(h.Standing, func(l answer.Listing) bool { return l.List.Whole })

@@ -19,6 +19,9 @@ func (f *File) age() time.Duration {
 	return f.options.Poll.Age
 }
 
+// mayBeFresh reports whether the file's age may be only the error of a clock.
+func (f *File) mayBeFresh() bool { return f.age() > 0 && f.options.Poll.MayBeFresher() }
+
 // IsPart reports whether the file says that it is a part of a longer list, and its loader has not said otherwise.
 func (f *File) IsPart() bool {
 	return f.about.Page != "" && !f.isVouched()
@@ -52,13 +55,23 @@ func (f *File) mayLackRows() string {
 }
 
 // showsGone reports whether a thing that the file lacks has gone. Somebody can mend a file's wrong rows, so till then any may be that thing's.
-// Nobody mends a poll's, so those hold back only the things that they name, unless one names none.
+// Nobody mends a poll's, so those hold back only the things that they name, unless one names none, or may be the sign of a cut.
 func (c *comparison) showsGone(thing string) bool {
-	if c.isWhole() || !c.isPolled() || c.partial != "" || c.lostAnID || c.jumbled || c.totals.doubtful != nil {
+	if c.isWhole() || !c.isPolled() || c.partial != "" || c.lostAnID || c.strayID || c.jumbled || !c.about.Ends && c.Problems.has(c.lastRow) || c.totals.doubtful != nil {
 		return c.isWhole()
 	}
 	_, misread := c.misread.Load(thing)
 	return !misread
+}
+
+// hasStrayID reports whether a poll's wrong row has an id that the feed has never listed. Its cells may have shifted, so it may be any thing's.
+func (c *comparison) hasStrayID(s *survey) bool {
+	for thing := range c.misread.Range {
+		if c.isPolled() && !s.misread[thing.(string)] {
+			return true
+		}
+	}
+	return false
 }
 
 // trouble returns ErrIncomplete if a poll that has been sent has not brought the network up to its feed.

@@ -23,6 +23,7 @@ import (
 type answered struct {
 	query, header, body string
 	dated               bool // or it is as of now
+	whole               bool
 }
 
 func listOf(rows []string) string { return "[" + strings.Join(rows, ",") + "]" }
@@ -47,7 +48,7 @@ func (f feed) poll(a answered) error {
 		f.Fatal(err, unfetched)
 	}
 	m := load(f, strings.NewReplacer(append(f.edits[:len(f.edits):len(f.edits)], "NAME", f.name, "THINGS", f.things, "ISSUER", f.issuer)...).Replace(feedMapping))
-	file, err := fileimport.Read(f.Context(), bytes.NewReader(list.Body), "list", fileimport.Options{Mapping: m, AsOf: map[bool]string{false: fileimport.Now}[a.dated], Poll: &list, Clock: clock})
+	file, err := fileimport.Read(f.Context(), bytes.NewReader(list.Body), "list", fileimport.Options{Mapping: m, AsOf: map[bool]string{false: fileimport.Now}[a.dated], Whole: a.whole, Poll: &list, Clock: clock})
 	if err != nil {
 		return err
 	}

@@ -196,6 +196,9 @@ func (d *decision) editionAfter(corrections uint32) record.Edition {
 // finishOn numbers, cites and dates the report, and names its bulletin. It ends the feed's doubts.
 func (d *decision) finishOn(basis record.Basis) {
 	d.Seq = uint64(nextSeq(d.history.Revision, &d.Observation, d.began(), d.Outcome == Gone))
+	if d.Outcome == Gone && !wasListed(d.history) {
+		d.Seq &^= uint64(hashBits)
+	}
 	d.history.Revision++
 	d.Cites = d.cite(&d.Report, d.pass.list)
 	switch {

@@ -47,6 +47,7 @@ type comparison struct {
 	refusing      bool      // it will fail with ErrUnordered, so it says nothing new unless that is a warning
 	moved         int       // see Summary
 	standsStill   bool      // it is a poll whose rows have changed while its date has not
+	strayID       bool      // see hasStrayID
 	unnoted       error     // see announce
 	plansHeld     error     // see comparePlans
 	correctsApart bool      // it corrects a list that a partner, now out of reach, may have seen
@@ -174,6 +175,10 @@ func (f *File) compare(ctx context.Context, source *client.Client) (c *compariso
 		return c, &survey{unheard: true}, nil
 	}
 	if err = c.checkEnd(ctx); err == nil {
+		s, err = c.survey(ctx)
+	}
+	if err == nil && c.hasStrayID(s) {
+		c.strayID = true
 		s, err = c.survey(ctx)
 	}
 	if err == nil && s.lacks.Thing != "" && f.mayLackRows() != "" {

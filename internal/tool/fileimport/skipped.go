@@ -75,6 +75,12 @@ func (p *pass) castDoubts(ctx context.Context, rows []*statement) error {
 	return nil
 }
 
+// isWarning reports whether the report's value is a hazard or a limit.
+func (d *decision) isWarning() bool {
+	said := d.rule.Read(d.value)
+	return d.rule.Graded() && (said.Sense.Warns() || d.rule.NeedsEvidence(&said))
+}
+
 // doubtOf returns a report that has only a row's doubt, unless the row is harmless or the feed has a word that is later or as grave.
 func (p *pass) doubtOf(s *statement, h *answer.Listed) Report {
 	o := statement{Thing: s.Thing, Attribute: s.Attribute, Value: s.Value, Withdrawn: s.Withdrawn, ObservedAt: s.ObservedAt, HomeOnly: s.HomeOnly, Seq: s.Seq}
@@ -85,8 +91,7 @@ func (p *pass) doubtOf(s *statement, h *answer.Listed) Report {
 		o.ObservedAt = p.read.Earliest.Add(-p.options.Clock.ahead)
 	}
 	d := p.decide(Report{Observation: o, Row: int(s.Seq)}, h)
-	said := d.rule.Read(d.value)
-	if o.Check() != nil || !d.rule.Graded() || !d.Withdrawn && !said.Sense.Warns() && !d.rule.NeedsEvidence(&said) {
+	if o.Check() != nil || !d.rule.Graded() || !d.Withdrawn && !d.isWarning() {
 		return Report{}
 	}
 	if !slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
@@ -94,7 +99,7 @@ func (p *pass) doubtOf(s *statement, h *answer.Listed) Report {
 		if !d.Withdrawn {
 			covers = l.Value.Kind != record.Withdrawn && !d.graver(d.value, l.Value)
 		}
-		follows := d.place(&l) == later || d.timed && !l.HasGone() && d.mapping.Follows(d.ObservedAt, l.ObservedAt)
+		follows := d.place(&l) == later || d.timed && !l.HasGone() && d.mapping.Follows(l.ObservedAt, d.ObservedAt)
 		return !l.Weak && (d.HomeOnly || !l.HomeOnly) && (covers || follows)
 	}) {
 		d.suspect(d.value)

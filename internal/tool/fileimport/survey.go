@@ -40,23 +40,25 @@ type survey struct {
 	Summary
 	mu       sync.Mutex // all shares add to one
 	line     line
-	things   int        // in the file
-	known    int        // in the file, that the feed has ever reported
-	others   lacking    // that the feed lists, and the file lacks
-	going    lacking    // those of them that would go
-	apart    int        // that colleagues listed when each source's list was its own
-	common   int        // of those, that the file has too
-	apartAt  time.Time  // of the newest of those lists
-	wholeAt  time.Time  // of the newest whole list since, which had or ended all that was listed before it
-	after    time.Time  // the edition of the newest list that is no newer than the file, and as widely shared
-	lacks    answer.Key // the first fact that would go
-	last     answer.Key // the last that would be reported
-	dropped  string     // an attribute whose warnings would end because the file lacks its column
+	things   int             // in the file
+	known    int             // in the file, that the feed has ever reported
+	others   lacking         // that the feed lists, and the file lacks
+	going    lacking         // those of them that would go
+	apart    int             // that colleagues listed when each source's list was its own
+	common   int             // of those, that the file has too
+	apartAt  time.Time       // of the newest of those lists
+	wholeAt  time.Time       // of the newest whole list since, which had or ended all that was listed before it
+	after    time.Time       // the edition of the newest list that is no newer than the file, and as widely shared
+	lacks    answer.Key      // the first fact that would go
+	last     answer.Key      // the last that would be reported
+	dropped  string          // an attribute whose warnings would end because the file lacks its column
+	misread  map[string]bool // the things of wrong rows that the feed has listed
 	zeros    zeros
 	moves    moves
 	lifts    bool // some report would take caution away
 	anchor   anchor
 	corrects bool // another file of the same time has been loaded
+	ofPlans  bool // what it lacks are plans
 	unheard  bool // the feed has said nothing
 }
 
@@ -91,7 +93,7 @@ func (a anchor) or(b anchor) anchor {
 // is not the newest, and then all are compared again.
 func (c *comparison) survey(ctx context.Context) (s *survey, err error) {
 	for {
-		s = &survey{things: c.things, unheard: true, zeros: zeros{padded: map[string]string{}}, moves: moves{left: map[mark]move{}}}
+		s = &survey{things: c.things, unheard: true, misread: map[string]bool{}, zeros: zeros{padded: map[string]string{}}, moves: moves{left: map[mark]move{}}}
 		if c.mapping.Snapshot {
 			loaded, err := c.source.Loaded(ctx, client.Snapshot{Boot: record.ImportBoot + c.mapping.Feed, Issuer: c.issuer()})
 			if err != nil {
@@ -125,6 +127,9 @@ func (s *survey) compare(p *pass, statements []*statement) map[string]bool {
 	apart, mine, others := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	gone := p.goneThings()
 	for key, h := range p.facts {
+		if _, wrong := p.misread.Load(key.Thing); wrong && wasListed(h) {
+			s.misread[key.Thing] = true
+		}
 		if len(h.Standing) > 0 || h.Ended != nil || h.Repeat != nil { // or it has only a revision to pass
 			s.anchor = s.anchor.or(anchor{key, h.KeptHome})
 		}
@@ -176,7 +181,13 @@ func (s *survey) compare(p *pass, statements []*statement) map[string]bool {
 
 // isKnown reports whether the feed has had a fact. The doubts of a poll that was refused do not count, or the next would pass the same guard.
 func isKnown(h *answer.Listed) bool {
-	return h != nil && (len(h.Doubts) == 0 || len(h.Standing) > 0 || h.Ended != nil || h.Repeat != nil)
+	return h != nil && (wasListed(h) || h.Repeat != nil || len(h.Doubts)+len(h.Standing) == 0 && h.Ended == nil)
+}
+
+// wasListed reports whether the feed has said more of a fact than doubts, and the withdrawals that ended those.
+func wasListed(h *answer.Listed) bool {
+	listed := func(l answer.Listing) bool { return !seq(l.Seq).onlyEndsDoubts() }
+	return slices.ContainsFunc(h.Standing, listed) || h.Ended != nil && listed(*h.Ended)
 }
 
 // watch returns what takes in a share's reports.
@@ -254,7 +265,7 @@ func (f *File) doubt(s *survey) error {
 		return fmt.Errorf("%w: %s, and it has no %s for %.80q; take that line out if it is wrong", ErrCutShort, f.page(), s.lacks.Attribute, s.lacks.Thing)
 	case f.options.Whole && !f.isPolled() || f.options.Replace:
 		return nil
-	case f.values == 0 && !f.options.Whole:
+	case f.values == 0 && !f.options.Whole && (!s.ofPlans || len(f.planned) == 0):
 		return fmt.Errorf("%w: nothing in it is in force, and the feed has %s for %.80q", ErrCutShort, s.lacks.Attribute, s.lacks.Thing)
 	case f.about.Page != "":
 		return fmt.Errorf("%w: %s, and it has no %s for %.80q", ErrCutShort, f.page(), s.lacks.Attribute, s.lacks.Thing)

@@ -28,7 +28,7 @@ var (
 	outcome = regexp.MustCompile(`^(status(code)?|code|state|result|remark)$`)
 	// trouble matches the words of a failure or a cut, and noTrouble what stands in their place.
 	trouble   = regexp.MustCompile(`(?i)\b(error[es]?|erreur|fehler|fatal|traceback|fail(ed|ure)?|aborted|truncated|timed? ?out|limit .*reached)\b|exception\b`)
-	noTrouble = regexp.MustCompile(`(?i)^(none|null|no|no errors?|ok|success|0+|200)$`)
+	noTrouble = regexp.MustCompile(`(?i)^(none|null|no?|no errors?|ok|success|0+|200)$`)
 	rowsSaid  = regexp.MustCompile(`^\(?(\d+) (rows?|records?)\b`)
 )
 
@@ -40,7 +40,7 @@ func showsFailure(name string, v gjson.Result) bool {
 	case success.MatchString(name):
 		return v.Type == gjson.False || v.Str == "false"
 	}
-	return outcome.MatchString(name) && (trouble.MatchString(v.Str) || strings.HasSuffix(name, "code") && v.Int() >= 500 && v.Int() < 600)
+	return outcome.MatchString(name) && !noTrouble.MatchString(v.Str) && (trouble.MatchString(v.Str) || strings.HasSuffix(name, "code") && v.Int() >= 500 && v.Int() < 600)
 }
 
 // showsCut reports whether a remark after the last of so many rows shows that there are others.

@@ -14,6 +14,7 @@ func TestAnErrorBesideAListShowsThatItIsNotWhole(t *testing.T) {
 
 		`{"error": null, "errors": [], "success": true, "status": "ok", "_shards": {"failed": 0}, ` + rows: false,
 		`{"error": {"code": 0, "message": "Done"}, "errorMessage": "None", ` + rows:                        false,
+		`{"status": "No errors", "hasErrors": "N", ` + rows:                                                false,
 		lines + "(1 row)\n": false, lines + "Source: the county\n": false, lines + "# error corrected below\nb,open\n": false,
 	} {
 		about, err := ReadFrom(strings.NewReader(text), "list", Options{}, []Shape{{{Name: "id"}, {Name: "state"}}}, func(*Row) error { return nil })
