@@ -12,4 +12,4 @@
 
 **Cost.** A CSV file needs `--whole` to call a plan off, and fails without it.
 
-**Faults of that fix.** A model, as tester, found that plans which first came in a flawed poll never counted as known, so that healthy polls were refused as another list, and that a list of plans alone could call none off. A whole list now says such plans again, and the plans of a list count as its content. The test is `TestAHealthyPollCallsOffPlans`. The cost is one more report for each such plan.
+**Faults of that fix.** A model, as tester, found that plans which first came in a flawed poll never counted as known, so that healthy polls were refused as another list, and that a list of plans alone could call none off. A whole list now says such plans again, and the plans of a list count as its content. A refused poll's plans kept every healthy poll in trouble; they now have a mark in their seq, and do not count among the things that a list lacks. The test is `TestAHealthyPollCallsOffPlans`. The cost is one more report for each such plan.

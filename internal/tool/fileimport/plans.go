@@ -213,6 +213,9 @@ func (c *comparison) guardPlans(ctx context.Context, list *survey, known, gone m
 	wasVouched := func(h *slot) bool {                     // or a list that is in doubt would vouch for itself at its next poll
 		return slices.ContainsFunc(h.Standing, func(l answer.Listing) bool { return l.List.Whole })
 	}
+	wasAccepted := func(h *slot) bool { // or a wrong list's plans would make the feed's own list look like a part
+		return slices.ContainsFunc(h.Standing, func(l answer.Listing) bool { return !seq(l.Seq).isRefusedPlan() })
+	}
 	for _, plans := range c.planned {
 		for _, p := range plans {
 			listed[p.Thing] = listed[p.Thing] || slices.ContainsFunc(known[answer.Key{Thing: p.Thing, Attribute: p.Attribute}], wasVouched)
@@ -235,7 +238,7 @@ func (c *comparison) guardPlans(ctx context.Context, list *survey, known, gone m
 			return fmt.Errorf("%w: it has %.80q, and lacks the feed's plan for %.80q", ErrLostZeros, c.mapping.Unpadded(key.Thing), key.Thing)
 		}
 		s.lacks = cmp.Or(s.lacks, answer.Key{Thing: key.Thing, Attribute: "planned " + key.Attribute})
-		if _, stays := listed[key.Thing]; !stays && !inForce && !lacked[key.Thing] {
+		if _, stays := listed[key.Thing]; !stays && !inForce && slices.ContainsFunc(gone[key], wasAccepted) && !lacked[key.Thing] {
 			lacked[key.Thing] = true
 			s.going.count(key.Thing, slices.ContainsFunc(gone[key][0].Standing, func(l answer.Listing) bool { return l.List.Mine || c.series != "" }))
 		}

@@ -92,6 +92,14 @@ func TestAHealthyPollCallsOffPlans(t *testing.T) {
 			f.polls(plans...)
 			f.polls(append(closing("A"), plans[3:]...)...)
 		},
+		"of a list that was refused": func(f feed) {
+			f = f.works()
+			f.polls(closing("A", "B", "C")...)
+			if f.poll(answered{body: listOf(append(closing("X"), plans...))}) == nil {
+				f.Fatal("another list has passed")
+			}
+			f.polls(closing("A", "B", "C")...)
+		},
 		"with nothing in force": func(f feed) {
 			f = f.works()
 			f.polls(plans...)

@@ -17,7 +17,7 @@ import (
 //	bits 32-59   its revision: one more than the highest of the feed's earlier reports on this fact
 //	bits 1-31    a hash of the fact's name, the location, the note, the stated end, the start of its period and home_only;
 //	             but in an outside feed, bit 1 is set if the report is a confirmation;
-//	             and the others are all 0 if it only ends the doubts on a fact that the feed has never listed
+//	             and the others are all 0 if it only ends the doubts on a fact that the feed has never listed, or is a refused poll's plan
 //	bit 0        set if the report says that the thing has gone from the feed
 //
 // Under another hash every stored row would look changed, so that takes a new format.
@@ -33,6 +33,8 @@ func (s seq) gone() bool { return s&record.GoneBit != 0 }
 const hashBits seq = (1<<record.RevisionShift - 1) &^ (record.GoneBit | record.AgainBit)
 
 func (s seq) onlyEndsDoubts() bool { return s.gone() && s&hashBits == 0 }
+
+func (s seq) isRefusedPlan() bool { return s != 0 && s&hashBits == 0 }
 
 // describes reports whether the report with this seq had an observation's location, note and stated end, and a period's start.
 func (s seq) describes(o *intake.Observation, began time.Time) bool {

@@ -25,6 +25,9 @@ func (f *File) SendDoubts(ctx context.Context, source *client.Client) (int, erro
 		return doubted, err
 	}
 	sooner, _, err := c.comparePlans(ctx, nil)
+	for _, r := range sooner {
+		r.Seq &^= uint64(hashBits)
+	}
 	return doubted, cmp.Or(err, c.savePlans(ctx, sooner))
 }
 
