@@ -48,6 +48,7 @@ type Device struct {
 
 	vocabulary vocabulary
 	scanned    uint64 // the place up to which pressing entries have had their chance to overtake
+	pressed    uint64 // the place up to which the warnings that were put off have had their turn
 }
 
 // NewDevice returns a device that reports as c's source.

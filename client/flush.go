@@ -21,6 +21,7 @@ import (
 // Entries go in order, but none holds up the others. One that is heavy, or that could
 // not be saved before, is put off: it goes after those that are waiting behind it.
 // If many wait, warnings and tighter limits go first, with the earlier entries on their facts.
+// A warning does not wait for an earlier entry on its fact that a store has put off.
 func (d *Device) Flush(ctx context.Context, settled func(*Entry, Result)) error {
 	d.flushing.Lock()
 	defer d.flushing.Unlock()
@@ -30,6 +31,9 @@ func (d *Device) Flush(ctx context.Context, settled func(*Entry, Result)) error 
 	}
 	for {
 		found, err := f.sweep(ctx)
+		if err == nil || unavailable(err) {
+			err = cmp.Or(f.pressAgain(ctx), err)
+		}
 		if err != nil {
 			return err
 		}
@@ -70,13 +74,13 @@ type flush struct {
 	unsaved error // why some entry stays
 	rounds  int   // that the late lane has finished
 	failed  int   // batches in a row of which nothing was saved
-	done    int   // entries that it has settled
 
 	refusals  int       // of batches in a row, by full stores
 	refusedAt time.Time // when the first of those was sent
 
-	long      bool // see isLong; of the prompt lane's last page
-	hasLooked bool // for the treaty
+	long       bool // see isLong; of the prompt lane's last page
+	hasLooked  bool // for the treaty
+	hasPressed bool // see pressAgain
 }
 
 // mostFailed is how many batches in a row suggest that the whole network is unavailable, and not just their partitions.
@@ -88,9 +92,9 @@ type lane struct {
 	// behind has the things of the entries that it has left, and whether one of those may be home-only.
 	behind map[string]bool
 	facts  map[voice]bool // of the small ones among them
-	// secrets are those of them that are home-only or may become so, and marked says that one is.
-	secrets map[number]bool
-	marked  bool
+	// secrets are those of them that are home-only or may become so. bulletins has those that home-only ones tell, or ones that wait for such.
+	secrets   map[number]bool
+	bulletins map[string]bool
 }
 
 // A voice is one witness's reports on a fact, in one boot.
@@ -124,14 +128,17 @@ func (l *lane) isNamedBy(e *Entry) bool {
 
 func (l *lane) leave(e *Entry) {
 	if l.behind == nil {
-		l.behind, l.facts, l.secrets = map[string]bool{}, map[voice]bool{}, map[number]bool{}
+		l.behind, l.facts, l.secrets, l.bulletins = map[string]bool{}, map[voice]bool{}, map[number]bool{}, map[string]bool{}
+	}
+	if e.Bulletin != "" && (e.HomeOnly || l.mayKeepHome(e)) {
+		l.bulletins[record.Fold(e.Bulletin)] = true
 	}
 	if sizeOf(e) <= smallBytes && !l.mayKeepHome(e) { // or it may be waiting for a heavy one
 		l.facts[voiceOf(e)] = true
 	}
 	thing := record.FoldThing(e.Thing)
 	l.behind[thing] = l.behind[thing] || e.HomeOnly || leans(e) && !e.Withdrawn
-	if l.marked = l.marked || e.HomeOnly; e.HomeOnly || speaks(e) {
+	if e.HomeOnly || speaks(e) {
 		l.secrets[number{e.Boot, e.Seq}] = true
 	}
 }
@@ -143,7 +150,7 @@ func (l *lane) mayKeepHome(e *Entry) bool {
 	switch {
 	case l.behind == nil || !leans(e):
 		return false
-	case l.isNamedBy(e), l.marked && e.Bulletin != "" && !e.Withdrawn: // a bulletin may have been told under a linked id
+	case l.isNamedBy(e), l.bulletins[record.Fold(e.Bulletin)] && !e.Withdrawn: // a bulletin may have been told under a linked id
 		return true
 	}
 	secret, left := l.behind[record.FoldThing(e.Thing)]
@@ -215,7 +222,7 @@ func (s *entrySet) remove(e *Entry) {
 func (f *flush) sweep(ctx context.Context) (found bool, _ error) {
 	putOff := func(e *Entry) bool { return heavy(e) || f.retried.has(e) }
 	for end := ^uint64(0); f.prompt.after < end; found = true {
-		if f.long {
+		if f.long || f.mayStrand() {
 			if err := f.overtake(ctx); err != nil {
 				return true, err
 			}
@@ -321,7 +328,7 @@ func (f *flush) send(ctx context.Context, l *lane, s selection, now time.Time) e
 			f.unsaved = &Unsaved{e.Thing, cmp.Or(err, errors.New(result.Error))}
 		} else {
 			f.retried.remove(e)
-			if f.done++; f.settled != nil {
+			if f.settled != nil {
 				f.settled(e, result)
 			}
 		}

@@ -17,7 +17,8 @@ func TestWhatNamesAReportPassesNoneThatMayBeHomeOnly(t *testing.T) {
 		left, next Observation
 		waits      bool
 	}{
-		{marked, citing, true}, {marked, telling, true}, {telling, citing, true}, {mentioning, citing, true},
+		{marked, citing, true}, {marked, telling, false}, {Observation{HomeOnly: true, Bulletin: telling.Bulletin}, telling, true}, {telling, citing, true},
+		{Observation{HomeOnly: true, Bulletin: "urn:bulletin:18"}, telling, false}, {mentioning, citing, true},
 		{marked, Observation{Repeats: &Reference{Boot: "b", Seq: 7}}, true}, {marked, Observation{Repeats: &Reference{Boot: "b", Seq: 6}}, false},
 		{marked, plain, false}, {plain, citing, false}, {telling, telling, false},
 	} {

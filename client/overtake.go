@@ -33,10 +33,11 @@ func (f *flush) overtake(ctx context.Context) error {
 		return nil
 	}
 	warnings, limits, end, err := f.findPressing(terms)
-	for _, last := range []map[fact]uint64{warnings, limits} {
-		if err == nil && len(last) > 0 {
-			err = f.sendFirst(ctx, last, end)
-		}
+	if err == nil && len(warnings) > 0 {
+		err = f.sendFirst(ctx, warnings, end, true)
+	}
+	if err == nil && len(limits) > 0 && f.long {
+		err = f.sendFirst(ctx, limits, end, false)
 	}
 	if err == nil {
 		f.scanned = end
@@ -44,18 +45,54 @@ func (f *flush) overtake(ctx context.Context) error {
 	return err
 }
 
-// sendFirst sends each of some facts' entries, up to a place. If a store puts one off, it leaves the rest to the lanes.
-func (f *flush) sendFirst(ctx context.Context, last map[fact]uint64, end uint64) error {
-	places, err := f.overtakers(last, end)
+// mayStrand reports whether a warning could be left waiting behind an entry that a store has put off.
+func (f *flush) mayStrand() bool { return !f.inOrder && len(f.retried) > 0 }
+
+// sendFirst sends each of some facts' entries, up to a place. If a store puts one off, it leaves the rest to the lanes,
+// unless they lead to warnings. A store that can check nothing still saves those, though it asks for them again.
+func (f *flush) sendFirst(ctx context.Context, last map[fact]uint64, end uint64, warn bool) error {
+	places, err := f.overtakers(last, end, warn)
 	size := batchSize{bytes: leastBytes}
-	for putOff := len(f.retried); err == nil && len(places) > 0 && len(f.retried) <= putOff; {
-		size.rows, size.bytes = f.size.rows, min(size.bytes, f.size.bytes)
-		var sent int
-		if places, sent, err = f.sendAhead(ctx, places, &size); sent > 0 {
-			size.bytes *= 2
+	var l lane
+	for err == nil && len(places) > 0 && (warn || l.behind == nil) {
+		if places, err = f.sendAhead(ctx, &l, places, &size); warn {
+			f.failed = 0
 		}
 	}
 	return err
+}
+
+// pressAgain sends warnings that were put off, once in a flush. If the stores are unavailable, the next flush goes on from there.
+func (f *flush) pressAgain(ctx context.Context) error {
+	if f.hasPressed || !f.mayStrand() || f.terms(ctx) == nil {
+		return nil
+	}
+	var places []uint64
+	terms, secret, failed := f.terms(ctx), false, f.failed
+	_, err := f.each(0, ^uint64(0), func(e *Entry, place uint64) {
+		if place > f.pressed && f.retried.has(e) && !heavy(e) && (!secret || !speaks(e)) && warns(terms, e) {
+			places = append(places, place)
+		} else {
+			secret = secret || e.HomeOnly || speaks(e)
+		}
+	})
+	size := batchSize{bytes: leastBytes}
+	var l lane
+	for f.failed = 0; err == nil && len(places) > 0; {
+		places, err = f.sendAhead(ctx, &l, places, &size)
+	}
+	if f.hasPressed, f.failed, f.pressed = true, failed, 0; len(places) > 0 {
+		f.pressed = places[0] - 1
+	}
+	if unavailable(err) { // the lanes have their own tries
+		return nil
+	}
+	return err
+}
+
+func warns(terms *treaty.Treaty, e *Entry) bool {
+	rule := terms.Rule(record.KindOf(e.Thing), e.Attribute)
+	return !e.Withdrawn && rule.Priority(new(rule.Read(e.Value))) == treaty.Warning
 }
 
 // each visits the entries after a place and up to another, and returns the place of the last.
@@ -83,7 +120,7 @@ func (f *flush) findPressing(terms *treaty.Treaty) (warnings, limits map[fact]ui
 		rule := terms.Rule(record.KindOf(e.Thing), e.Attribute)
 		said := rule.Read(e.Value)
 		switch p := rule.Priority(&said); {
-		case e.Withdrawn:
+		case e.Withdrawn, p == treaty.Warning && f.retried.has(e):
 		case p == treaty.Warning:
 			warnings[factOf(e)] = place
 		case p == treaty.Limiting:
@@ -97,9 +134,9 @@ func (f *flush) findPressing(terms *treaty.Treaty) (warnings, limits map[fact]ui
 	return warnings, limits, end, err
 }
 
-// overtakers returns the places of the entries that may go first. None passes an earlier one on its fact.
+// overtakers returns the places of the entries that may go first. None passes an earlier one on its fact, unless that was put off and they lead to warnings.
 // None that speaks of other reports passes one that may be home-only, on whatever thing.
-func (f *flush) overtakers(last map[fact]uint64, end uint64) (places []uint64, _ error) {
+func (f *flush) overtakers(last map[fact]uint64, end uint64, warn bool) (places []uint64, _ error) {
 	secret := false
 	_, err := f.each(0, end, func(e *Entry, place uint64) {
 		of := factOf(e)
@@ -107,14 +144,16 @@ func (f *flush) overtakers(last map[fact]uint64, end uint64) (places []uint64, _
 			places = append(places, place)
 			return
 		}
-		delete(last, of)
+		if !warn || !f.retried.has(e) {
+			delete(last, of)
+		}
 		secret = secret || e.HomeOnly || speaks(e)
 	})
 	return places, err
 }
 
-// sendAhead sends one batch from the first of some places. It returns those that are left, and how many it settled.
-func (f *flush) sendAhead(ctx context.Context, places []uint64, size *batchSize) (left []uint64, sent int, _ error) {
+// sendAhead sends one batch from the first of some places. It returns those that are left. The lane has the entries that were put off.
+func (f *flush) sendAhead(ctx context.Context, l *lane, places []uint64, size *batchSize) (left []uint64, _ error) {
 	p, err := f.pager.Page(places[0]-1, int(min(places[len(places)-1]-places[0]+1, scanPage)))
 	var s selection
 	for i, place := range p.Places {
@@ -123,20 +162,31 @@ func (f *flush) sendAhead(ctx context.Context, places []uint64, size *batchSize)
 		}
 	}
 	if err != nil || s.entries == nil { // another sender has settled them
-		return nil, 0, err
+		return nil, err
 	}
-	chosen, _ := size.choose(s.entries, func(*Entry) bool { return false })
+	after := func(n int) []uint64 {
+		next, _ := slices.BinarySearch(places, p.Places[s.at[n-1]]+1)
+		return places[next:]
+	}
+	stay := 0
+	for ; stay < len(s.entries) && l.mayKeepHome(&s.entries[stay]); stay++ {
+		l.leave(&s.entries[stay])
+	}
+	if stay > 0 {
+		return after(stay), nil
+	}
+	size.rows, size.bytes = f.size.rows, min(size.bytes, f.size.bytes)
+	chosen, _ := size.choose(s.entries, l.mayKeepHome)
 	n := 0
 	for ; n < len(chosen) && chosen[n] == n; n++ { // what follows one of another boot waits for it
 		s.bytes += sizeOf(&s.entries[n])
 	}
-	s.entries, s.at = s.entries[:n], s.at[:n]
-	before := f.done
-	if err = f.send(ctx, new(lane), s, p.Now); f.done-before < n {
-		return places, 0, err
+	s.entries, s.at, s.through = s.entries[:n], s.at[:n], p.Places[s.at[n-1]]
+	if err = f.send(ctx, l, s, p.Now); l.after != s.through {
+		return places, err
 	}
-	next, _ := slices.BinarySearch(places, p.Places[s.at[n-1]]+1)
-	return places[next:], n, err
+	size.bytes *= 2
+	return after(n), err
 }
 
 // A vocabulary is the treaty from which a device knows a warning.
