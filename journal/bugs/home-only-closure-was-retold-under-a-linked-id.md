@@ -10,4 +10,4 @@
 
 **Test.** `TestAHomeOnlyReportIsNotRetoldAbroadUnderALinkedID`.
 
-**Cost.** A batch with such a row takes one more read of its partitions before its write. Under a linked id, the row is to be sent again while a linked id's partition does not answer. The time that this takes was not measured.
+**Cost.** A batch with such a row takes one more read of its partitions before its write. Under a linked id, a row that is no warning is to be sent again while a linked id's partition does not answer. The time that this takes was not measured.

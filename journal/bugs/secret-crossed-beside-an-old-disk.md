@@ -6,8 +6,8 @@
 
 **Cause.** A write's looks asked only about declared losses.
 
-**Fix.** A writer refers a row that speaks of another while any replica is unconfirmed, or a loss is suspected. If the review is unconfirmed and finds nothing, the row is told to retry. After a minute of that, a warning that repeats a report or tells a bulletin is held at home instead. Holding at once was built first, but gave reports twins at every restart. A held telling is released once its partition is confirmed, and a held repeat once its original has come.
+**Fix.** A writer refers a row that speaks of another while any replica is unconfirmed, or a loss is suspected. If the review is unconfirmed and finds nothing, the row is told to retry. After a minute of that, a warning that repeats a report or tells a bulletin is held at home instead. Holding at once was built first, but gave reports twins at every restart. Each is released once it [can be checked](unchecked-warnings-were-refused-or-held-for-good.md).
 
 **Test.** `TestNothingGivesAwayASecretThatOnlyAnAbsentStoreHolds`.
 
-**Cost.** Such rows wait, or stay at home, for as long as answers are unconfirmed. A held repeat whose original never comes needs an officer.
+**Cost.** Such rows wait, or stay at home, for as long as answers are unconfirmed.

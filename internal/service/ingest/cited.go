@@ -114,14 +114,14 @@ func (s *Service) followCitations(ctx context.Context, batch, unsaved rows, cita
 		if !thorough {
 			return true // it may be held as shareable already
 		}
-		if _, repeats := homeonly.OriginalOf(&c.Record); unsure && (!repeats || len(c.cited) > 1 || !s.mayHold(c.Row)) {
+		if unsure && !s.mayHold(c.Row) {
 			putOff(unsaved, []citing{c}, errUnconfirmed)
 			again = true
 			continue
 		}
 		s.keep(c.Row)
 		again = true // its id has changed, and its thing's other rows may speak of it
-		if c.Awaits = !secret; secret {
+		if c.Awaits, c.unchecked = !secret, unsure; secret {
 			marked.Add(&c.Record)
 		}
 	}

@@ -32,11 +32,19 @@ func (s *Service) SendDebts(ctx context.Context) {
 			if _, _ = s.sendOwed(ctx, things); ctx.Err() != nil {
 				return
 			}
+			var unchecked []string
 			for _, d := range books[shard.Partition].things {
+				if d.unchecked {
+					unchecked = append(unchecked, d.thing)
+				}
 				if waiting = waiting || d.waiting > 0; d.linked {
 					linked = append(linked, d.thing)
 				}
 			}
+			slices.Sort(unchecked)
+			round, cancel := context.WithTimeout(ctx, debtsEvery)
+			waiting = s.releaseUnchecked(round, shard.Partition, unchecked) || waiting
+			cancel()
 		}
 		s.tellOfHeldRepeats(waiting)
 		round, cancel := context.WithTimeout(ctx, debtsEvery)
@@ -53,10 +61,11 @@ type debtBook struct {
 }
 
 type debt struct {
-	thing   string // empty until a home-only record of it is found, since a note has only its digest
-	paid    debtMark
-	waiting int // as in its account
-	linked  bool
+	thing     string // empty until a home-only record of it is found, since a note has only its digest
+	paid      debtMark
+	waiting   int // as in its account
+	linked    bool
+	unchecked bool
 }
 
 type debtMark struct {
@@ -83,7 +92,7 @@ func (b *debtBook) owing(shard store.Shard, home string) ([]string, error) {
 		if err != nil {
 			return owing, err
 		}
-		if d.waiting, d.linked = a.waiting, a.linked; a.owed != nil {
+		if d.waiting, d.linked, d.unchecked = a.waiting, a.linked, a.unchecked; a.owed != nil {
 			owing = append(owing, d.thing)
 		} else {
 			d.paid = now

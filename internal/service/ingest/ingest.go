@@ -68,7 +68,7 @@ func (s *Service) Register(home *http.ServeMux) {
 	for _, q := range []interface {
 		Register(*store.Store, *http.ServeMux)
 	}{
-		s.reviewQuery(), s.citedQuery(), s.withdrawnQuery(), s.orphanQuery(), s.exposedQuery(), s.recallQuery(), earlyQuery, owedQuery, s.filesQuery(), s.historiesQuery(), s.pileQuery(), heldBackQuery, releasedQuery, ballotsQuery,
+		s.reviewQuery(), s.citedQuery(), s.withdrawnQuery(), s.orphanQuery(), s.exposedQuery(), s.recallQuery(), earlyQuery, owedQuery, s.filesQuery(), s.historiesQuery(), s.pileQuery(), uncheckedQuery, heldBackQuery, releasedQuery, ballotsQuery,
 	} {
 		q.Register(s.store, home)
 	}
@@ -126,13 +126,20 @@ func (s *Service) save(ctx context.Context, reviewed rows, lastLook bool) (refer
 	for i, row := range kept {
 		if notes[i] = noteOfKeeping(&row.Record); row.Awaits {
 			notes[i].Attribute = awaitsOriginal
-			if !awaitsMajority(&row.Record) {
+			if !row.unchecked {
 				s.tellOfHeldRepeats(true)
 			}
 		}
 	}
+	for _, row := range kept.where(func(row *Row) bool { return row.unchecked }) {
+		note := noteOfKeeping(&row.Record)
+		note.Attribute = awaitsCheck
+		kept, notes = append(kept, row), append(notes, note)
+	}
 	for i, err := range s.store.Save(ctx, notes) {
-		kept[i].Err = err
+		if err != nil {
+			kept[i].Err = err
+		}
 	}
 	for _, row := range reviewed {
 		row.Flags, row.Review = row.Flags&^(writes.CheckAll|writes.Referred), max(row.Review, 1)

@@ -108,7 +108,7 @@ func apartFromHeld(shard store.Shard, history []record.Record) (held, rest []rec
 }
 
 func mayAwait(r record.Record) bool {
-	return r.HomeOnly && (r.Extra != nil && (r.Extra.Repeats != "" || r.Extra.Bulletin != "") || homeonly.Withdraws(&r))
+	return r.HomeOnly && (r.Extra != nil && (r.Extra.Repeats != "" || r.Extra.Bulletin != "" || r.Extra.Cites != "") || homeonly.Withdraws(&r))
 }
 
 // heldRepeats names those of a partition.

@@ -83,10 +83,6 @@ func (s *Service) sendOwed(ctx context.Context, things []string) (linked []strin
 			owed, err = append(owed, copies...), cmp.Or(err, why)
 		}
 	}
-	// A restore may yet bring a home-only telling of the same bulletin.
-	owed = slices.DeleteFunc(owed, func(r record.Record) bool {
-		return awaitsMajority(&r) && s.store.Lost(record.PartitionOf(r.Thing)) != nil
-	})
 	slices.Sort(linked)
 	return slices.Compact(linked), cmp.Or(err, cmp.Or(s.store.Save(ctx, record.Distinct(owed))...))
 }
@@ -130,9 +126,10 @@ var owedQuery = store.MajorityQuery[owedAsk, owedReply]{
 
 // An account is how a thing with notes of keeping stands.
 type account struct {
-	owed    []record.Record
-	waiting int  // repeats that wait for their originals
-	linked  bool // it has a statement on a link, and a kept report that may need a notice
+	owed      []record.Record
+	waiting   int  // repeats that wait for their originals
+	unchecked bool // it has a warning that waits for releaseUnchecked
+	linked    bool // it has a statement on a link, and a kept report that may need a notice
 }
 
 // owedOn returns a thing's account, by the records of one network or, if none is given, of all.
@@ -152,8 +149,9 @@ func owedOn(shard store.Shard, thing, network string) (a account, _ error) {
 		history = madeBy(network, history)
 	}
 	policy, awaits := shard.Picture.Policy(), func(r *record.Record) bool { return kept[r.ID().String()] }
-	released, waiting := homeonly.Awaited(policy, history, func(r *record.Record) bool { return awaits(r) && !awaitsMajority(r) })
-	released = append(released, releasedTellings(shard, history, kept)...)
+	isUnchecked := uncheckedBy(notes)
+	released, waiting := homeonly.Awaited(policy, history, func(r *record.Record) bool { return awaits(r) && !isUnchecked(*r) })
+	a.unchecked = slices.ContainsFunc(history, isUnchecked) && heldBackOf(shard, history, kept, isUnchecked) != nil
 	// A held withdrawal is released whole, and needs no bare twin.
 	owed := homeonly.NewThing(policy, history).Owed(func(r *record.Record) bool { return kept.has(r) && (!awaits(r) || !homeonly.Withdraws(r)) })
 	a.owed, a.waiting = append(owed, released...), waiting

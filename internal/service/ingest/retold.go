@@ -18,20 +18,52 @@ import (
 
 // saveRetold saves at home the rows that retell a home-only report under a linked id, and returns the others that are still to be saved.
 func (s *Service) saveRetold(ctx context.Context, batch rows) rows {
-	asked := batch.where(func(row *Row) bool { return homeonly.MayRetellARead(&row.Record, row.Flags.Has(writes.Vouched)) })
+	asked := batch.where(mayRetell)
 	if asked == nil {
 		return batch
+	}
+	s.keepRetold(ctx, batch, asked)
+	var unchecked []citing
+	var why error
+	for _, row := range asked {
+		if row.Err != nil {
+			unchecked, why = append(unchecked, citing{Row: row}), row.Err
+		}
+	}
+	kept := asked.where(func(row *Row) bool { return row.Kept })
+	putOff(slices.DeleteFunc(slices.Clone(batch), func(row *Row) bool { return row.Kept }), unchecked, why)
+	for _, row := range asked {
+		if row.linkUnread && s.isPlainWarning(&row.Record) {
+			row.Err = nil
+			s.holdUnchecked(row)
+			kept = append(kept, row)
+		}
+	}
+	if kept != nil {
+		s.findFirstCopies(ctx, kept)
+		s.save(ctx, kept, false)
+	}
+	return batch.where(func(row *Row) bool { return !row.Kept })
+}
+
+func mayRetell(row *Row) bool {
+	return homeonly.MayRetellARead(&row.Record, row.Flags.Has(writes.Vouched))
+}
+
+// keepRetold marks those of some rows that retell a home-only report, held or in their batch. It fails those of which it cannot tell.
+func (s *Service) keepRetold(ctx context.Context, batch, asked rows) {
+	if asked == nil {
+		return
 	}
 	linked := s.linkedToEach(ctx, batch, asked)
 	held, why := s.recordsUnder(ctx, slices.Concat(slices.Collect(maps.Values(linked))...))
 	policy, marked := s.store.Policy(), batch.where(func(row *Row) bool { return row.HomeOnly })
-	var kept rows
 	for _, row := range asked {
 		var among []record.Record
 		for _, id := range linked[row] {
 			history, read := held[id]
 			if !read {
-				row.Err = why
+				row.Err, row.linkUnread = why, true
 			}
 			for i := range history {
 				if history[i].Attribute == row.Attribute {
@@ -46,21 +78,9 @@ func (s *Service) saveRetold(ctx context.Context, batch rows) rows {
 		}
 		if row.Err == nil && among != nil && homeonly.KeepsAmong(policy, among, &row.Record, row.Flags.Has(writes.Vouched), row.Flags.Has(writes.Blind)) {
 			s.keep(row)
-			kept, marked = append(kept, row), append(marked, row)
+			marked = append(marked, row)
 		}
 	}
-	if kept != nil {
-		s.findFirstCopies(ctx, kept)
-		s.save(ctx, kept, false)
-	}
-	var unchecked []citing
-	for _, row := range asked {
-		if row.Err != nil {
-			unchecked, why = append(unchecked, citing{Row: row}), row.Err
-		}
-	}
-	putOff(batch.where(func(*Row) bool { return true }), unchecked, why)
-	return batch.where(func(row *Row) bool { return !row.Kept })
 }
 
 // linkedToEach returns the ids from which a read of each row's thing can draw, if another of them has a home-only report.
@@ -79,13 +99,17 @@ func (s *Service) linkedToEach(ctx context.Context, batch, asked rows) map[*Row]
 		}
 		g := linking.Gathering{Members: s.links.NewMembers(s.store.Policy(), len(some)), Wanted: picture.Wanted{IfLinked: true, Brief: true}}
 		why = s.links.Gather(ctx, &g, things...)
+		isUnread := func(id string) bool { return g.Member(id) == nil || g.Node(id).Unread }
 		for _, row := range some {
 			reach := g.Reach(row.Thing, true)
-			if why != nil && slices.ContainsFunc(reach, func(id string) bool { return g.Member(id) == nil || g.Node(id).Unread }) {
-				unread = append(unread, row)
+			if row.linkUnread = false; why != nil && slices.ContainsFunc(reach, isUnread) {
+				unread, row.linkUnread = append(unread, row), !isUnread(row.Thing)
 			} else if slices.ContainsFunc(reach[1:], func(id string) bool { return marked[id] || g.Member(id).HomeOnly }) {
 				mu.Lock()
-				linked[row] = g.Group(row.Thing, false).Linked()
+				group := g.Group(row.Thing, false)
+				if linked[row] = group.Linked(); group.IsCutShort() {
+					linked[row] = slices.Compact(slices.Sorted(slices.Values(append(linked[row], reach...))))
+				}
 				mu.Unlock()
 			}
 		}

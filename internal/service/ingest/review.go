@@ -93,6 +93,9 @@ func (s *Service) reviewQuery() rowQuery[*decision] {
 			reviews[i] = reviewOf(&row.Record, held.homeOnly)
 		}
 		all, err := decide(held, rows, shard.Picture.Policy(), thorough)
+		if err == nil {
+			err = all.keepWithdrawalsOfUnchecked(held, rows)
+		}
 		if err == nil && shard.Picture.Unconfirmed() {
 			err = all.unsure(held, rows, s.longUnsure.Load())
 		}

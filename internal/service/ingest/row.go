@@ -25,6 +25,8 @@ type Row struct {
 	Exposed  bool // it is home-only, and other networks get what it says all the same
 
 	longUnsure bool                // its partition has been unconfirmed for long; see unsure.go
+	unchecked  bool                // it is held only until it can be checked; see unchecked.go
+	linkUnread bool                // its own partition answered, and that of a linked id did not
 	graced     bool                // it is a warning, and may overload its thing
 	unseen     []homeonly.Citation // what it speaks of, and its review did not find as shareable
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // While a majority is unconfirmed, a store that is away may alone hold a home-only report. So a look that finds none has failed.
-// The row is then to be sent again. Once that has lasted, a warning that repeats a report or tells a bulletin is held at home, as in lost.go.
+// The row is then to be sent again. Once that has lasted, a warning is held at home; see unchecked.go.
 
 // unsureFor is longer than the stores take to confirm each other after a restart, in which no report should be given a twin.
 const unsureFor = time.Minute
@@ -56,31 +56,17 @@ func (s *Service) holdUnsure(unsaved, unsure rows) {
 	for _, row := range unsure {
 		switch {
 		case row.Err != nil || row.HomeOnly:
-		case awaitsMajority(&row.Record) && s.mayHold(row):
-			s.keep(row)
-			row.Awaits = true
+		case s.mayHold(row):
+			s.holdUnchecked(row)
 		default:
 			putOff(unsaved, []citing{{Row: row}}, errUnconfirmed)
 		}
 	}
 }
 
-func (s *Service) mayHold(row *Row) bool { return row.longUnsure && s.warns(&row.Record) }
+func (s *Service) mayHold(row *Row) bool { return row.longUnsure && s.isPlainWarning(&row.Record) }
 
-// awaitsMajority reports whether a report, if it is held, is a telling that waits only for its partition to be confirmed.
-func awaitsMajority(r *record.Record) bool {
-	return r.Extra != nil && r.Extra.Bulletin != "" && r.Extra.Repeats == "" && !homeonly.Withdraws(r)
-}
-
-// releasedTellings returns a shareable twin of each held telling that a confirmed replica would now let cross.
-func releasedTellings(shard store.Shard, history []record.Record, awaits keptIDs) (twins []record.Record) {
-	isHeld := func(r record.Record) bool { return r.HomeOnly && awaitsMajority(&r) && awaits[r.ID().String()] }
-	if shard.Picture.Unconfirmed() || !slices.ContainsFunc(history, isHeld) {
-		return nil
-	}
-	for _, h := range heldBackOf(shard, history, awaits, isHeld) {
-		one, _ := h.Record.Unpack() // it has just been packed
-		twins = append(twins, one[0].Shareable())
-	}
-	return twins
+// isPlainWarning reports whether a record warns, and is neither a ruling nor a withdrawal.
+func (s *Service) isPlainWarning(r *record.Record) bool {
+	return s.warns(r) && !homeonly.Withdraws(r) && (r.Extra == nil || r.Extra.Ruling == "")
 }

@@ -15,8 +15,8 @@ import (
 // statusAttribute is that on which such an id is always queued.
 const statusAttribute = "status"
 
-// isCutShort reports whether some id that bears on this one has been left out.
-func (g *Group) isCutShort() bool {
+// IsCutShort reports whether some id that bears on this one has been left out.
+func (g *Group) IsCutShort() bool {
 	g.relatives()
 	return g.graph.Oversize || g.kinCutShort || g.family.tooMany
 }
@@ -24,7 +24,7 @@ func (g *Group) isCutShort() bool {
 // mayHideHazard reports whether the id is cut short, and must have a fact on an attribute: its status, and each one
 // that the treaty names, if a hazard or a limit could be said of it and some id in reach has it.
 func (g *Group) mayHideHazard(attribute string) bool {
-	if g.isRelative || !g.isCutShort() || !slices.ContainsFunc(g.members[g.place].node.Statements, func(s sameas.Statement) bool { return s.Says != sameas.Apart }) {
+	if g.isRelative || !g.IsCutShort() || !slices.ContainsFunc(g.members[g.place].node.Statements, func(s sameas.Statement) bool { return s.Says != sameas.Apart }) {
 		return false
 	} else if attribute == statusAttribute {
 		return true

@@ -75,7 +75,7 @@ func (g *Group) relatives() []relative {
 			})
 			r.facts = append(r.facts, f)
 		}
-		g.family.tooMany, g.family.unread = g.family.tooMany || r.group.isCutShort(), g.family.unread || r.group.hasUnread()
+		g.family.tooMany, g.family.unread = g.family.tooMany || r.group.IsCutShort(), g.family.unread || r.group.hasUnread()
 		g.family.relatives = append(g.family.relatives, r)
 	}
 	return g.family.relatives

@@ -230,7 +230,7 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 	})
 	if own.Value.Kind == record.Withdrawn && g.mayHideHazard(attribute) {
 		take(false, false, answer.Doubt{Link: answer.LinkTooMany})
-	} else if g.isCutShort() {
+	} else if g.IsCutShort() {
 		consider(gist{queued: true}, answer.Doubt{Link: answer.LinkTooMany})
 	} else if g.hasUnread() || g.family.unread {
 		consider(gist{queued: true}, answer.Doubt{Link: answer.LinkUnread})
