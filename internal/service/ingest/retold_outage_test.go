@@ -18,9 +18,9 @@ func (n *network) agree(a, b string) {
 	}
 }
 
-func (n *network) closureIn(bulletin, source, thing string, homeOnly bool) record.Record {
+func (n *network) toldClosure(source, thing string, homeOnly bool) record.Record {
 	r := n.report(source, 2, thing, "closed")
-	r.HomeOnly, r.Extra = homeOnly, &record.Extra{Bulletin: bulletin}
+	r.HomeOnly, r.Extra = homeOnly, &record.Extra{Bulletin: "police:17"}
 	return r
 }
 
@@ -35,7 +35,7 @@ func TestAWarningIsHeldWhileALinkedIDsPartitionIsDown(t *testing.T) {
 		for i := range pairs {
 			a, b := fmt.Sprint("road/a", i), fmt.Sprint("road/b", i)
 			if n.agree(a, b); i%2 == 1 {
-				n.write(0, n.closureIn("police:17", "liaison", b, true))
+				n.write(0, n.toldClosure("liaison", b, true))
 			}
 			for _, thing := range []string{a, b} {
 				probe := n.report("probe", 2, thing, "x")
@@ -53,7 +53,7 @@ func TestAWarningIsHeldWhileALinkedIDsPartitionIsDown(t *testing.T) {
 			if thing := probed[2*i].Thing; probed[2*i].Err == nil && probed[2*i+1].Err != nil {
 				withdrawal := n.report("desk", 2, thing, "")
 				withdrawal.Value = record.Value{Kind: record.Withdrawn}
-				rows := rowsOf(n.closureIn("police:17", "desk", thing, false), withdrawal)
+				rows := rowsOf(n.toldClosure("desk", thing, false), withdrawal)
 				if n.at(0).Write(n.Context(), rows); rows[0].Err != nil || !rows[0].Awaits || rows[1].Err == nil {
 					t.Errorf("on %s the closure gets %v, and its withdrawal %v", thing, rows[0].Err, rows[1].Err)
 				}
@@ -82,8 +82,8 @@ func TestAHomeOnlyBulletinIsNotRetoldAbroadInAGroupThatIsCutShort(t *testing.T) 
 		for i := range sameas.MaxIDs + 2 {
 			n.agree("road/hub", fmt.Sprint("road/", i))
 		}
-		n.write(0, n.closureIn("police:17", "liaison", "road/1", true))
-		if n.write(0, n.closureIn("police:17", "desk", "road/hub", false)); n.crosses("road/hub") {
+		n.write(0, n.toldClosure("liaison", "road/1", true))
+		if n.write(0, n.toldClosure("desk", "road/hub", false)); n.crosses("road/hub") {
 			t.Error("it crosses")
 		}
 	})
