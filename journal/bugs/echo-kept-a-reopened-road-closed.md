@@ -11,3 +11,7 @@
 **Test.** `TestAnEchoOfARelativesHazardAddsNothing` and `TestARepeatWhoseOriginalNoRelativeHasStillWarns`.
 
 **Cost.** While a whole has such a repeat, each of its parts reads all the others. The repeat is in the id's history, and not among its inputs.
+
+**The fix gave a false all-clear,** which a model found as a tester. A relay repeated a road's closure whose original had not come. The crew then reported one segment open, and the road was clear, since any higher number under any relative stood for the original.
+Pruning leaves no sign of what a report replaced, so that story cannot be told from an echo. A higher number now counts only under a whole, and only for a part with nothing but repeats. `TestALaterReportOnARelativeEndsNoRepeatedClosure` shows it.
+The cost is that other echoes queue their id again once their original is replaced, and `TestAnEchoOfARelativesHazardAddsNothing` now wants that of a whole. The known issues `echo-outlasts-a-relatives-closure` and `report-on-a-whole-ends-a-parts-repeat` are what is left. A repeat that named its original's thing would end both.

@@ -100,6 +100,12 @@ func Related(id string, node func(id string) *Node) []string {
 	return slices.Concat(p.down, p.up[p.own:], p.across)
 }
 
+// Wholes returns the ids of which one may be a part.
+func Wholes(id string, node func(id string) *Node) []string {
+	p := pedigreeOf(id, node, func(id string) []string { return mayBe(id, node) })
+	return p.up[p.own:]
+}
+
 // addRelatives adds to what an id leads to all that is needed to judge each thing that may be its relative.
 // If one of those Retells, that includes its own relatives, which may have the original.
 func addRelatives(reach []string, node func(id string) *Node) []string {

@@ -73,6 +73,7 @@ type holding struct {
 type search struct {
 	place     uint8 // of the id whose repeats are in hand
 	anyPlace  bool  // a withdrawal under another id makes an echo too
+	ownLater  bool  // a higher number under another id makes none
 	repeats   []int32
 	originals []original // of those
 	sought    []sought   // each of them once, in order
@@ -107,6 +108,9 @@ func (x *sought) compare(key uint32, o *original) int {
 	return cmp.Compare(x.Seq, o.Seq)
 }
 
+// countsAsLater reports whether a claim's id is one under which a higher number makes an echo.
+func (s *search) countsAsLater(c *Claim) bool { return !s.ownLater || c.Place() == s.place }
+
 // find returns the place that an original has among those sought, or would have.
 func (s *search) find(key uint32, o *original) (at int, found bool) {
 	return sort.Find(len(s.sought), func(k int) int { return -s.sought[k].compare(key, o) })
@@ -130,9 +134,10 @@ func (j *Judge) originalOf(i int32) (o original, sought bool) {
 
 // Strays returns, in order, the repeats under the first of a thing's ids that could queue it for lack of their
 // originals, and those there that are no inputs. Here an original's withdrawal counts under any id.
-func (j *Judge) Strays(p *Policy, thing, attribute string, claims []Claim, idOf func(i int) record.ID) (strays, spent []int) {
+// Its witness's higher number counts under another id only with anyLater.
+func (j *Judge) Strays(p *Policy, thing, attribute string, claims []Claim, idOf func(i int) record.ID, anyLater bool) (strays, spent []int) {
 	j.begin(p, thing, attribute, claims, idOf)
-	j.search.anyPlace = true
+	j.search.anyPlace, j.search.ownLater = true, !anyLater
 	j.findEntries()
 	for i := range claims {
 		switch e := &j.entries[i]; {
@@ -143,7 +148,7 @@ func (j *Judge) Strays(p *Policy, thing, attribute string, claims []Claim, idOf 
 			strays = append(strays, i)
 		}
 	}
-	j.claims, j.idOf, j.search.anyPlace = nil, nil, false
+	j.claims, j.idOf, j.search.anyPlace, j.search.ownLater = nil, nil, false, false
 	return strays, spent
 }
 
@@ -166,7 +171,7 @@ func (j *Judge) findOriginalsUnder(place uint8) (more bool) {
 			more = true
 		}
 		// A network can vouch only for its own reports.
-		if c := &j.claims[i]; c.Marks&answersOriginal != 0 {
+		if c := &j.claims[i]; c.Marks&answersOriginal != 0 && (c.Marks&isEcho == 0 || s.countsAsLater(c)) {
 			if o, _ := parseOriginal(c.Ref); o.Network == c.Teller.Network {
 				answers[c.Ref] = holding{value: c.Value, marks: c.Marks}
 			}
@@ -239,7 +244,7 @@ func (j *Judge) noteHeld(i int32, key uint32) {
 	if found {
 		enter(&s.sought[at])
 	}
-	if at > 0 && s.sought[at-1].compareWitness(key, &name) == 0 && (c.Lineage == FirstHand || c.feed() != "" && strings.HasPrefix(name.Boot, record.ListBoot)) {
+	if at > 0 && s.countsAsLater(c) && s.sought[at-1].compareWitness(key, &name) == 0 && (c.Lineage == FirstHand || c.feed() != "" && strings.HasPrefix(name.Boot, record.ListBoot)) {
 		s.sought[at-1].marks = isEcho
 	}
 	if name.Witness == "" {

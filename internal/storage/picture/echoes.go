@@ -52,11 +52,12 @@ func (s *echoSieve) sift(m *Member, attribute string) []run.Claim {
 }
 
 func (s *echoSieve) withoutEchoes(key run.Key, claims []run.Claim) (kept []run.Claim) {
-	strays, spent := straysAmong(s.policy, key, claims, nil)
+	strays, spent := straysAmong(s.policy, key, claims, nil, false)
 	if strays == nil {
 		return claims
 	}
 	left, own, summarised := slices.Clone(strays), sameas.Reach(key.Thing, false, s.node), false
+	wholes := s.wholesThatEndRepeats(key, own)
 	for _, id := range sameas.Related(key.Thing, s.node) {
 		other := s.member(id)
 		if slices.Contains(own, id) || other == nil || len(left) == 0 || other.Facts.on(key.Attribute) == nil {
@@ -67,7 +68,7 @@ func (s *echoSieve) withoutEchoes(key run.Key, claims []run.Claim) (kept []run.C
 		for _, i := range left {
 			repeats = append(repeats, claims[i])
 		}
-		still, _ := straysAmong(s.policy, key, repeats, other.Facts.on(key.Attribute))
+		still, _ := straysAmong(s.policy, key, repeats, other.Facts.on(key.Attribute), slices.Contains(wholes, id))
 		for k, at := range still {
 			still[k] = left[at]
 		}
@@ -89,14 +90,25 @@ func (s *echoSieve) withoutEchoes(key run.Key, claims []run.Claim) (kept []run.C
 	return kept
 }
 
+// wholesThatEndRepeats returns the relatives under which a witness's later report stands for an original that it may have replaced.
+// That original may as well be of this id, and yet to come. So the report must be of all of it, and must uncover no all-clear here.
+func (s *echoSieve) wholesThatEndRepeats(key run.Key, own []string) []string {
+	for _, id := range own {
+		if m := s.member(id); m != nil && slices.ContainsFunc(m.Facts.on(key.Attribute), func(c run.Claim) bool { return c.Lineage != verdict.Repeat }) {
+			return nil
+		}
+	}
+	return sameas.Wholes(key.Thing, s.node)
+}
+
 // straysAmong is verdict.Judge.Strays for one id's claims, beside those of another.
-func straysAmong(policy *verdict.Policy, key run.Key, claims, beside []run.Claim) (strays, spent []int) {
+func straysAmong(policy *verdict.Policy, key run.Key, claims, beside []run.Claim, anyLater bool) (strays, spent []int) {
 	b := takeFrom(&poolingWorkspaces)
 	defer poolingWorkspaces.GiveBack(b)
 	b.clear(key, []string{key.Thing, key.Thing})
 	b.addUnder(0, claims...)
 	b.addUnder(1, beside...)
-	return b.judge.Strays(policy, key.Thing, key.Attribute, b.lay(), b.idOf)
+	return b.judge.Strays(policy, key.Thing, key.Attribute, b.lay(), b.idOf, anyLater)
 }
 
 // retells gives a member's Node.Retells. It looks closely only at one that has relatives itself.
@@ -108,7 +120,7 @@ func (m *Member) retells(policy *verdict.Policy) bool {
 		if !warns || !m.node.HasRelatives() {
 			return warns
 		}
-		strays, _ := straysAmong(policy, run.Key{Thing: m.Thing, Attribute: e.Key.Attribute, Fact: true}, e.Claims, nil)
+		strays, _ := straysAmong(policy, run.Key{Thing: m.Thing, Attribute: e.Key.Attribute, Fact: true}, e.Claims, nil, false)
 		return strays != nil
 	})
 }

@@ -114,7 +114,10 @@ func TestAnEchoOfARelativesHazardAddsNothing(t *testing.T) {
 			if closed == idB {
 				s.shows(idC, nil, false)
 			}
-			s.say(0, closed, end)
+			if s.say(0, closed, end); closed == idB {
+				s.shows(idA, "closed", true) // as it must if the original was of the whole, and has not come
+				continue
+			}
 			for _, id := range []string{idA, idB, idC} {
 				if v := s.read(id); v.Hazard || v.Rank > 0 {
 					t.Errorf("after %v on %s, %s is %s", end, closed, id, v.Sentence)
