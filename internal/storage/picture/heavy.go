@@ -13,6 +13,7 @@ import (
 const heavyLoad = 1 << 20
 
 // relativeLoad stands for heavyLoad in an id that is said to be a part or a whole, since it is judged beside hundreds of others.
+// It does not if the id is also said to be the same as another, which would then lose the hazards of its parts.
 const relativeLoad = heavyLoad / 16
 
 // loadOf returns the load of one fact's claims. It is the same on every replica, and leaves out rulings, which name all that they weighed.
@@ -41,13 +42,13 @@ func abridged(claims []run.Claim) []run.Claim {
 
 // Heavy reports whether the member is too large to be judged with others.
 func (m *Member) Heavy() bool {
-	return m.Load > heavyLoad || m.Load > relativeLoad && (m.Abridged || m.node.Heavy || slices.ContainsFunc(m.Links, namesRelative))
+	return m.Load > heavyLoad || m.Load > relativeLoad && (m.Abridged || m.node.Heavy || (m.isCalled("part") || m.isCalled("whole")) && !m.isCalled("same"))
 }
 
-// namesRelative reports whether a standing statement on a link calls one end a part of the other, whatever the policy makes of it.
-func namesRelative(link run.Entry) bool {
-	return slices.ContainsFunc(run.PruneClaims(slices.Clone(link.Claims)), func(c run.Claim) bool {
-		return strings.HasPrefix(c.Value.Text, "part") || strings.HasPrefix(c.Value.Text, "whole")
+// isCalled reports whether a standing statement on one of the member's links has a word, whatever the policy makes of it.
+func (m *Member) isCalled(word string) bool {
+	return slices.ContainsFunc(m.Links, func(link run.Entry) bool {
+		return slices.ContainsFunc(run.PruneClaims(slices.Clone(link.Claims)), func(c run.Claim) bool { return strings.HasPrefix(c.Value.Text, word) })
 	})
 }
 
