@@ -11,3 +11,6 @@
 **Test.** `TestNoReportOfAMemberThatHasNotSignedEasesAnID`, `TestAMemberThatHasNotSignedLiftsNoClosureAndIsNamed`, `TestARulingSuspendsNoLinkAndNorDoesAMemberThatCannotSign` and `TestTotalsHaveOneUnsettledThingForASuspendedLink`.
 
 **Cost.** An awaited member's own "open" lifts no closure until it signs, or an officer rules. Links that only a ruling or such a crew had suspended are agreed after the upgrade. A suspended fact is judged about six more times. Stored rows have a new format.
+
+**The fix took a closure out of its county's totals,** which a model found as a tester. Totals counted the first id, though the place or the beds were the second's. They now count the id that has the place, then the most hazards, then the most facts, and another keeps a hazard that this one lacks.
+Counting both where neither has everything was rejected, since it doubles beds. The test is `TestTotalsCountTheIDOfASuspendedLinkThatHasThePlaceOrTheBeds`, and `suspended-link-leaves-totals-short` is what is left.

@@ -10,7 +10,7 @@ import (
 type Coverage struct {
 	_         struct{} `cbor:",toarray"`
 	Own       []string // those on which it has a verdict of its own, and not only a relative's hazard
-	InParts   []string // those on which its parts have one, or an earlier id that a suspension keeps from it
+	InParts   []string // those on which its parts have one, or an id that a suspension keeps from it, and that is counted instead
 	HomeOnly  bool     // some of those are
 	Hazards   []string // those on which its own is a hazard, and that of no part is
 	Unsettled []string // those on which it may be one thing with another id

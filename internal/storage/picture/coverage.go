@@ -21,7 +21,7 @@ func (g *Group) coverage(b *workspace) *sameas.Coverage {
 			continue
 		}
 		folded := record.Fold(attribute)
-		if c.Own = append(c.Own, folded); g.relatives() != nil && b.weigh(g.policy).Hazard {
+		if c.Own = append(c.Own, folded); (g.relatives() != nil || signed != g.joint) && b.weigh(g.policy).Hazard {
 			c.Hazards = append(c.Hazards, folded)
 		}
 		if signed != g.joint || g.anyHas(b, proposed, attribute) {
@@ -34,9 +34,10 @@ func (g *Group) coverage(b *workspace) *sameas.Coverage {
 			c.Hazards = slices.DeleteFunc(c.Hazards, func(own string) bool { return own == folded })
 		}
 	}
+	instead := g.countedInstead(b, signed)
 	for _, attribute := range g.attributes(signed) {
-		if g.anyHas(b, signed&earlier, attribute) {
-			countedElsewhere(attribute, true)
+		if g.anyHas(b, instead, attribute) {
+			countedElsewhere(attribute, g.anyShowsHazard(b, instead, attribute))
 		}
 	}
 	for _, r := range g.relatives() {
@@ -49,6 +50,50 @@ func (g *Group) coverage(b *workspace) *sameas.Coverage {
 	slices.Sort(c.InParts)
 	c.InParts = slices.Compact(c.InParts)
 	return c
+}
+
+// countedInstead returns those ids of a suspension that totals would rather count than this one. Of equals they count the first.
+func (g *Group) countedInstead(b *workspace, signed sameas.Set) (instead sameas.Set) {
+	if signed == g.joint {
+		return 0
+	}
+	own := g.worth(b, signed, g.joint)
+	for place := range (signed &^ g.joint).All {
+		if other := g.graph.Joint(place); place == other.First() && g.graph.Signed(place) == signed && slices.Compare(g.worth(b, signed, other), own) > 0 {
+			instead |= other
+		}
+	}
+	return instead
+}
+
+// worth ranks some ids of a suspension: by whether they have its place, then by their hazards, then by their facts that signers report, and then the first highest.
+func (g *Group) worth(b *workspace, signed, ids sameas.Set) []int {
+	var hazards, facts int
+	for _, attribute := range g.attributes(signed) {
+		hazards += int(mark(g.anyShowsHazard(b, ids, attribute), 1))
+		facts += int(mark(g.anyHas(b, ids, attribute) && g.signersReport(b, signed, attribute), 1))
+	}
+	return []int{int(mark(g.choice(ids).shown == g.choice(signed).shown, 1)), hazards, facts, -ids.First()}
+}
+
+// anyShowsHazard reports whether one of some ids has a hazard on an attribute, and not only a relative's.
+func (g *Group) anyShowsHazard(b *workspace, ids sameas.Set, attribute string) bool {
+	for place := range ids.All {
+		if g.poolAlone(b, g.graph.Joint(place), attribute); len(b.entry.Claims) > 0 && b.weigh(g.policy).Hazard {
+			return true
+		}
+	}
+	return false
+}
+
+// signersReport reports whether a suspension's ids have claims on an attribute besides those of the awaited members.
+func (g *Group) signersReport(b *workspace, signed sameas.Set, attribute string) bool {
+	for s := range g.graph.Suspensions(signed) {
+		if g.poolJoining(b, joining{s, true}, attribute); len(b.entry.Claims) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // anyHas reports whether one of some ids has a fact on an attribute, and not only a relative's.

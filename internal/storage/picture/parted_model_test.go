@@ -186,11 +186,18 @@ func (s *randomSaga) decide(network int, id string, value any) licence {
 		rejoined := lent && now.Rule == "ruled" && !slices.ContainsFunc(shown[other].Inputs, func(in answer.Input) bool { return in.Role != "doubt" || !slices.Contains(named, in.Thing) }) &&
 			!slices.ContainsFunc(now.SameAs, func(id string) bool { return shown[id].Value != now.Value && len(shown[id].Inputs) > 0 })
 		if slices.ContainsFunc(shown[other].Inputs, func(in answer.Input) bool { return isBorrowed(in) && slices.Contains(named, in.Thing) }) &&
-			now.Value == s.ownValue(before.Group(other, false)) {
+			now.Value == s.ownValue(before.Group(other, false)) && !s.lendsGraver(shown[other], named, now) {
 			return true // it had that id's warning over a suspended link, and now has its own value
 		}
 		return (slices.Contains(named, other) || slices.Contains(trial.SameAs, other) || rejoined) && now.Value == trial.Value || gone && (lent || slices.Contains(named, other))
 	}
+}
+
+// lendsGraver reports whether a fact had borrowed a value that is graver than it now shows from an id, other than those named, that still shows one.
+func (s *randomSaga) lendsGraver(was answer.Verdict, named []string, now answer.Verdict) bool {
+	return slices.ContainsFunc(was.Inputs, func(in answer.Input) bool {
+		return isBorrowed(in) && !slices.Contains(named, in.Thing) && in.Value != nil && s.ease(*in.Value) < s.ease(now.Value) && s.ease(s.read(in.Thing).Value) < s.ease(now.Value)
+	})
 }
 
 // ownValue returns what an id would show if no suspended link raised it.
