@@ -56,6 +56,25 @@ func TestADriveBringsAHubTheKindThatItCarries(t *testing.T) {
 	})
 }
 
+func TestAHubThatRestartsInACutStillTakesFromADriveTheKindThatItCarries(t *testing.T) {
+	inWorld(t, func(w *world) {
+		hub, utility, county := w.found("norvale", 1), w.found("tessaly", 1), w.found("ostia", 1)
+		w.link(county, hub)
+		w.link(utility, hub)
+		w.bootWithOptionalMeters()
+		hub.declineMeters(true)
+		time.Sleep(time.Minute)
+		w.cut(utility, hub, memnet.Reset)
+		w.cut(county, hub, memnet.Reset)
+		hub.halt()
+		hub.start()
+		utility.saveMeters(20, "closed")
+		hub.carryIn(utility.carryOut(hub, false))
+		county.carryIn(hub.carryOut(county, false))
+		w.await(time.Minute, county.holds(counts{utility.name: 20}))
+	})
+}
+
 func TestAWarningPassesAnAccountThatIsFullOfEras(t *testing.T) {
 	inWorld(t, func(w *world) {
 		hub, county := w.found("norvale", 1), w.found("tessaly", 1)

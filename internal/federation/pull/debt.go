@@ -31,6 +31,9 @@ func (pl *Puller) settle(d *debt, origin string, p record.Partition, losses int,
 			if !held {
 				pl.Advance(origin, p, losses, g.at, fresh)
 			}
+			if g.at != (watermark.Point{}) { // an older goal may list what will only ever come as copies
+				d.oldest = goal{}
+			}
 			*g = goal{}
 		}
 	}

@@ -54,7 +54,15 @@ func (pl *Puller) GoesWithout(giver string, log frontier.Log) bool {
 	if log.Origin != giver && state.Paused(log.Origin) {
 		return true
 	}
-	return state.Sharing().Declines(pl.home, log) && !state.HasLeft(giver) && state.Sharing().IsAmong(pl.skipped(), log)
+	if !state.Sharing().Declines(pl.home, log) || state.HasLeft(giver) || !state.Sharing().IsAmong(pl.skipped(), log) {
+		return false
+	}
+	// Until some neighbour has said what it needs, as after a restart in a cut, any other member may have no other way to get it.
+	pl.needs.mu.Lock()
+	defer pl.needs.mu.Unlock()
+	return len(pl.needs.of) > 0 || !slices.ContainsFunc(state.Partners(), func(member string) bool {
+		return member != giver && member != log.Origin && !state.Paused(member) && !state.Sharing().Declines(member, log)
+	})
 }
 
 // listedFor is inventory.Inventory.Partitions for home, less what it has declined. Its import points say nothing of that.

@@ -99,7 +99,7 @@ func (s *Service) writeArchive(ctx context.Context, w io.Writer, partner string,
 	}
 	for _, l := range listings {
 		allowed := slices.DeleteFunc(omit.Lacks(l.Spans), func(span frontier.Span) bool {
-			return !s.mayCarry(span.Log.Origin, partner) || s.isUnwanted(span.Log, partner) || s.Board.State().Sharing().Access(span.Log, readers...) != sharing.Given
+			return !s.mayCarry(span.Log.Origin, partner) || s.Board.State().Sharing().Access(span.Log, readers...) != sharing.Given
 		})
 		for _, spans := range inventory.ByPartition(allowed) {
 			if err := out.blocks(ctx, l.Store, spans); err != nil {
@@ -130,13 +130,6 @@ func (s *Service) mayCarry(origin, partner string) bool {
 	state := s.Board.State()
 	return partner == "" || origin == s.Identity.Network || origin == partner ||
 		slices.Contains(state.Partners(), partner) && state.EverMember(origin) && !state.Withholds(origin, partner) && !state.Withholds(partner, origin)
-}
-
-// isUnwanted reports whether a partner has declined a log, and so has every member for which it might carry that. If some have not, only it can tell.
-func (s *Service) isUnwanted(log frontier.Log, partner string) bool {
-	state := s.Board.State()
-	wants := func(member string) bool { return member != log.Origin && !state.Sharing().Declines(member, log) }
-	return slices.Contains(state.Partners(), partner) && state.Sharing().Declines(partner, log) && !slices.ContainsFunc(state.Partners(), wants)
 }
 
 // An archiver writes one archive.
