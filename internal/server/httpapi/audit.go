@@ -87,7 +87,12 @@ func subjectsOf(request any) (subjects []string) {
 	case *body[apitypes.Assign]:
 		return subjectsAfter(in.Body.Action, false, in.Body.Entries, func(e apitypes.AssignEntry) string { return factSubject(e.Thing, e.Attribute) })
 	case *body[apitypes.Statement]:
-		return subjectsAfter(in.Body.Say, in.Body.DryRun, in.Body.Pairs, func(pair []string) string { return strings.Join(pair[:min(len(pair), 2)], " ") })
+		const mostPairs = 10 // a crosswalk of millions would push every other act out of the log, and each pair is a signed record anyhow
+		pairs := in.Body.Pairs
+		subjects = subjectsAfter(in.Body.Say, in.Body.DryRun, pairs[:min(len(pairs), mostPairs)], func(pair []string) string { return strings.Join(pair[:min(len(pair), 2)], " ") })
+		if len(pairs) > mostPairs {
+			subjects = append(subjects, fmt.Sprintf("and %d more", len(pairs)-mostPairs))
+		}
 	case *body[apitypes.AreaNames]:
 		return subjectsAfter("remove", false, in.Body.Names, func(name string) string { return name })
 	case *body[apitypes.Release]:

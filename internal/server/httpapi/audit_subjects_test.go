@@ -21,6 +21,7 @@ func TestTheAuditLogSaysWhatEachChangeWasAbout(t *testing.T) {
 	const fact = `"thing":"road/7","attribute":"status"`
 	for _, c := range []struct{ token, path, body, want string }{
 		{officer, "/v1/same", `{"say":"same","pairs":[["road/1","road/2"]]}`, `"same","road/1 road/2"`},
+		{officer, "/v1/same", `{"say":"apart","pairs":[` + strings.Repeat(`["a/1","a/2"],`, 999) + `["a/1","a/2"]]}`, `"apart",` + strings.Repeat(`"a/1 a/2",`, 10) + `"and 990 more"`},
 		{officer, "/v1/queue", `{"action":"take","entries":[{` + fact + `}]}`, `"take","road/7 status"`},
 		{officer, "/v1/rulings/bulk", `{"dry_run":true,"rulings":[{` + fact + `}]}`, `"rule (dry run)","road/7 status"`},
 		{officer, "/v1/rulings/bulk", `{"undo":true,"reason":"r","rulings":[{` + fact + `}]}`, `"undo","road/7 status"`},
