@@ -53,7 +53,7 @@ func TestUpgradedNetworksGoOnWhereTheyStopped(t *testing.T) {
 			s.expect(`entente share set lab/networks/tessaly --kind substation --with all`)
 		}
 		if s.release == firstWithAdmissions { // whose Norvale has declined one, which the carried file must not bring
-			s.expect(`! entente why meter/1 && entente share accept lab/networks/norvale --kind meter`)
+			s.expect(`! entente why meter/1 && entente share accept lab/networks/norvale --kind meter`, "nothing has been reported")
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()

@@ -81,6 +81,9 @@ func send(r *http.Request, more ...mail.Option) (*http.Response, error) {
 	} else if err := cmp.Or(m.From(e.From), m.To(e.To...)); err != nil {
 		return nil, err
 	}
+	if r.Header.Get(deferredHeader) != "" {
+		e.Subject, e.Text = "Delayed: "+e.Subject, "Your mail server held this message up, and newer ones may have come before it. Check the console before you act on it.\n\n"+e.Text
+	}
 	m.Subject(e.Subject)
 	m.SetBodyString(mail.TypeTextPlain, e.Text)
 	m.SetMessageIDWithValue(r.Header.Get(standardwebhooks.HeaderWebhookID) + "@entente.invalid")
@@ -103,11 +106,17 @@ func send(r *http.Request, more ...mail.Option) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Header: headerOf(refusals), Body: http.NoBody, Request: r}, nil
 }
 
+// isFinal reports whether a server has said that trying again is of no use.
+func isFinal(err error) bool {
+	reply, is := errors.AsType[*textproto.Error](err)
+	return is && reply.Code/100 == 5
+}
+
 func headerOf(refusals map[string]error) http.Header {
 	header := http.Header{}
 	for _, address := range slices.Sorted(maps.Keys(refusals)) {
 		header.Add(refusedHeader, refusals[address].Error())
-		if reply, is := errors.AsType[*textproto.Error](refusals[address]); !is || reply.Code/100 == 4 {
+		if !isFinal(refusals[address]) {
 			header.Add(deferredHeader, address)
 		}
 	}

@@ -23,8 +23,9 @@ type mailServer struct {
 	reply func(recipient string) string
 	scan  time.Duration
 
-	mu  sync.Mutex
-	got []string // a recipient for each copy
+	mu   sync.Mutex
+	got  []string // a recipient for each copy
+	last string
 }
 
 func (s *mailServer) dial(context.Context, string, string) (net.Conn, error) {
@@ -47,8 +48,9 @@ func (s *mailServer) serve(c *textproto.Conn) {
 				to = append(to, address)
 			}
 		} else if line == "DATA" && c.PrintfLine("354 go on") == nil {
-			_, _ = c.ReadDotBytes() // a broken pipe ends the loop
+			text, _ := c.ReadDotBytes() // a broken pipe ends the loop
 			s.mu.Lock()
+			s.last = string(text)
 			s.got = append(s.got, to...)
 			s.mu.Unlock()
 			time.Sleep(s.scan)
@@ -92,9 +94,9 @@ func TestARefusedRecipientKeepsNoMailFromTheOthers(t *testing.T) {
 		}
 		for range 70 {
 			time.Sleep(retryDeferredEvery)
-			o.retry(t.Context(), s, h, retryDeferredEvery)
+			o.retry(t.Context(), s, h, func() string { return "" })
 		}
-		if want := []string{"<grey@a.example>", "<grey@a.example>"}; !slices.Equal(s.got[2:], want) || len(o.deferred) > 0 {
+		if want := []string{"<grey@a.example>", "<grey@a.example>"}; !slices.Equal(s.got[2:], want) || len(o.deferred) > 0 || !strings.Contains(s.last, "Subject: Delayed: ") {
 			t.Errorf("in the end it has reached %v, and %d messages wait", s.got, len(o.deferred))
 		}
 		h, next = mailTo("leaver@a.example")
@@ -102,6 +104,29 @@ func TestARefusedRecipientKeepsNoMailFromTheOthers(t *testing.T) {
 			t.Error("a message that nobody got counts as delivered")
 		}
 	})
+}
+
+func TestDeferredMailIsDroppedOnceItIsRefusedForGoodOrAKindIsRestricted(t *testing.T) {
+	t.Parallel()
+	for restricts, later := range map[string]string{"": "550 no such user", "bridge": "250 ok"} {
+		synctest.Test(t, func(t *testing.T) {
+			reply := "450 not now"
+			s := &mailServer{reply: func(to string) string {
+				return map[bool]string{true: reply, false: "250 ok"}[strings.Contains(to, "grey")]
+			}}
+			var o outbox
+			h, next := mailTo("duty@a.example", "grey@a.example")
+			m := next("1")
+			m.number = 1
+			if _, err := o.send(t.Context(), s, h, m); err != nil || len(o.deferred) != 1 {
+				t.Fatal(o.deferred, err)
+			}
+			reply = later
+			if o.retry(t.Context(), s, h, func() string { return restricts }); len(s.got) != 1 || len(o.deferred) > 0 {
+				t.Errorf("with %q restricted it has reached %v, and %d messages wait", restricts, s.got, len(o.deferred))
+			}
+		})
+	}
 }
 
 func TestAMailServerMayTakeMinutesOverAMessage(t *testing.T) {

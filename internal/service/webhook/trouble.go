@@ -103,7 +103,7 @@ func (s *sender) tellOfTroubles(ctx context.Context) {
 	s.mu.Unlock()
 	for wait, failures := lookEvery, 0; host.Sleep(ctx, wait); {
 		var err error
-		s.outbox.retry(ctx, s.service.outside, s.hook, retryDeferredEvery)
+		s.outbox.retry(ctx, s.service.outside, s.hook, s.restrictions)
 		if wait = lookEvery; !s.service.coveredEarlier(ctx, s.hook.id()) {
 			err = host.Contain(func() (err error) { seen, err = s.notice(ctx, seen); return err })
 		}

@@ -59,7 +59,7 @@ var mutations = map[string]mutation{
 	// The doubts that a member has only for having declined their kind cross to the others.
 	"shared-doubts": {"TestDecliningBesideASummaryLeavesItsDoubtsAtHome", "state.Sharing().Partial(key.Origin, state.Home()))", "nil)"},
 	// A warning waits its turn in a long outbox.
-	"no-overtaking": {"TestAWarningLeavesALongOutboxFirst", "err = f.sendFirst(ctx, last, end)", "err = nil"},
+	"no-overtaking": {"TestAWarningLeavesALongOutboxFirst", "err = f.sendFirst(ctx, warnings, end, true)", "err = nil"},
 	// A log of a withheld kind is given to every member.
 	"no-withholding": {"TestAWithheldKindUnderFaults", "case r.withholdsAnySpelling(log.Origin, apart[n], reader):", "case false:"},
 	// A log from before a sharing rule is given whole.
