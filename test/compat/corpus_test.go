@@ -52,8 +52,8 @@ func TestUpgradedNetworksGoOnWhereTheyStopped(t *testing.T) {
 		if slices.Contains(releasesWithState, s.release) { // whose Tessaly keeps a kind to itself
 			s.expect(`entente share set lab/networks/tessaly --kind substation --with all`)
 		}
-		if s.release == firstWithAdmissions { // whose Norvale has declined one, which the carried file must not bring
-			s.expect(`! entente why meter/1 && entente share accept lab/networks/norvale --kind meter`, "nothing has been reported")
+		if s.release == firstWithAdmissions { // whose Norvale has declined one, and has taken it from the file only since its newcomer may want it
+			s.expect(`entente why meter/1 && entente share accept lab/networks/norvale --kind meter`, "patrol", "NOT HELD")
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
